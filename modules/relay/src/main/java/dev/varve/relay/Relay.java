@@ -163,6 +163,7 @@ public final class Relay implements AutoCloseable {
             new Siblings(host, cluster, db, identity),
             follower,
             config.db().maxFamilyDatoms(),
+            config.recentTransactions(),
             restored.isWarm());
     closers.push(follower::close);
     closers.push(loader::close);
@@ -194,7 +195,7 @@ public final class Relay implements AutoCloseable {
     loader.start(() ->
         cluster.nodes(Role.RELAY).stream()
             .filter(node -> node.name().equals(host.name()))
-            .forEach(self -> WarmUpCalls.make(host, self.address(), db)));
+            .forEach(self -> WarmUpCalls.make(host, self.address(), db, reads::count)));
   }
 
   /** Gives the cache to other relays and to this one's disk. It gives all of it only when warm. */

@@ -12,6 +12,7 @@ import dev.varve.index.run.RunConfig;
  * @param db the heap for other histories, single values and the holders of common values
  * @param runs the heap for blocks and filters
  * @param saveAfter the fewest transactions between two saves of the cache, or 0 with no disk
+ * @param recentTransactions a start with nothing loads the families that so many have written
  */
 public record RelayConfig(
     long cacheBytes,
@@ -19,13 +20,17 @@ public record RelayConfig(
     long noveltyBytes,
     DbConfig db,
     RunConfig runs,
-    long saveAfter) {
+    long saveAfter,
+    long recentTransactions) {
+  /** Nearly every open claim of the standard load is written within so many transactions. */
+  private static final long RECENT = 3_000_000;
+
   /** A restart replays so many in a few seconds. */
   private static final long SAVE_AFTER = 300_000;
 
   public RelayConfig(
       long cacheBytes, long indexBytes, long noveltyBytes, DbConfig db, RunConfig runs) {
-    this(cacheBytes, indexBytes, noveltyBytes, db, runs, 0);
+    this(cacheBytes, indexBytes, noveltyBytes, db, runs, 0, RECENT);
   }
 
   /**
@@ -48,18 +53,21 @@ public record RelayConfig(
   }
 
   public RelayConfig withCacheBytes(long bytes) {
-    return new RelayConfig(bytes, indexBytes, noveltyBytes, db, runs, saveAfter);
+    return new RelayConfig(
+        bytes, indexBytes, noveltyBytes, db, runs, saveAfter, recentTransactions);
   }
 
   /** Returns the same for a relay that has a data directory. */
   public RelayConfig withDisk() {
-    return new RelayConfig(cacheBytes, indexBytes, noveltyBytes, db, runs, SAVE_AFTER)
+    return new RelayConfig(
+            cacheBytes, indexBytes, noveltyBytes, db, runs, SAVE_AFTER, recentTransactions)
         .withDiskCacheBytes(Long.MAX_VALUE);
   }
 
   /** Limits the copies of segments, which in any case take no more disk than they leave free. */
   public RelayConfig withDiskCacheBytes(long bytes) {
     RunConfig copying = runs.withLocalCopies(bytes, runs.columnBytes());
-    return new RelayConfig(cacheBytes, indexBytes, noveltyBytes, db, copying, saveAfter);
+    return new RelayConfig(
+        cacheBytes, indexBytes, noveltyBytes, db, copying, saveAfter, recentTransactions);
   }
 }

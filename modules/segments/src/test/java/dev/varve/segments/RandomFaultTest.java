@@ -6,6 +6,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
+import dev.varve.simhost.Parts;
 import dev.varve.simhost.SimDisk;
 import dev.varve.simhost.SimHost;
 import dev.varve.storage.BlockRequest;
@@ -27,10 +28,14 @@ import org.junit.jupiter.api.Test;
  * never wrong, and once the faults stop every segment ends up on exactly its owners.
  */
 class RandomFaultTest {
-  private static final SegmentConfig BRISK =
-      SegmentConfig.defaults()
-          .withReads(4000, 4, 64, 1500)
-          .withUpkeep(Duration.ofSeconds(5), Duration.ofSeconds(3), Duration.ofSeconds(5));
+  private static final SegmentConfig BRISK = brisk();
+
+  private static SegmentConfig brisk() {
+    SegmentConfig config = SegmentWorld.reading(4000, 4, 64, 1500);
+    config = Parts.with(config, "repairPause", Duration.ofSeconds(5));
+    config = Parts.with(config, "standInAfter", Duration.ofSeconds(3));
+    return Parts.with(config, "scrubPause", Duration.ofSeconds(5));
+  }
 
   @Test
   void noSeedLosesASegment() {

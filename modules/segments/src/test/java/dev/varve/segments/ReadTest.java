@@ -14,6 +14,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Network;
 import dev.varve.runtime.Unit;
 import dev.varve.runtime.flow.ReplyRoom;
+import dev.varve.simhost.Parts;
 import dev.varve.simhost.SimHost;
 import dev.varve.storage.Backoff;
 import dev.varve.storage.Block;
@@ -137,7 +138,7 @@ class ReadTest {
 
   @Test
   void aNodesLimitsDoNotShowInAnswers() {
-    SegmentWorld w = new SegmentWorld(3, 2, SegmentConfig.defaults().withReads(1000, 2, 100, 500));
+    SegmentWorld w = new SegmentWorld(3, 2, SegmentWorld.reading(1000, 2, 100, 500));
     List<BlockRequest> requests = w.fill(300).stream().map(SegmentWorld::whole).toList();
     w.check(w.client, requests, SHORT);
     w.check(w.client, requests.subList(0, 10), SCAN);
@@ -171,7 +172,8 @@ class ReadTest {
     assertThat(roomy.total("segment_preloaded_bytes")).isEqualTo(30.0 * each);
 
     long room = 2 * each;
-    SegmentWorld tight = new SegmentWorld(3, 3, SegmentConfig.defaults().withPreload(room + 1));
+    SegmentWorld tight =
+        new SegmentWorld(3, 3, Parts.with(SegmentConfig.defaults(), "preloadBytes", room + 1));
     tight.fill(30);
     tight.world.runFor(Duration.ofSeconds(20));
     assertThat(tight.total("segment_preloaded_bytes")).isEqualTo(3.0 * room);
@@ -239,8 +241,7 @@ class ReadTest {
 
   @Test
   void shortReadsOvertakeScansAndOverloadIsRetried() {
-    SegmentWorld w =
-        new SegmentWorld(7, 1, SegmentConfig.defaults().withReads(1 << 20, 4, 40, 1 << 20));
+    SegmentWorld w = new SegmentWorld(7, 1, SegmentWorld.reading(1 << 20, 4, 40, 1 << 20));
     List<SegmentId> ids = w.fill(60);
     w.world.disk("s0").slow(100);
     var scans = ids.stream().map(id -> w.client.read(List.of(whole(id)), SCAN)).toList();

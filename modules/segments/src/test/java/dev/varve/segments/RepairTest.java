@@ -273,8 +273,7 @@ class RepairTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void aKeeperIsRefilledWhileShortReadsSaturateTheOthers(long seed) {
-    SegmentWorld w =
-        new SegmentWorld(seed, 3, SegmentConfig.defaults().withReads(2000, 1, 2048, 1 << 20));
+    SegmentWorld w = new SegmentWorld(seed, 3, SegmentWorld.reading(2000, 1, 2048, 1 << 20));
     w.hosts.get("s0").kill();
     List<SegmentId> ids = w.fill(20);
     List.of("s1", "s2").forEach(name -> w.world.disk(name).slow(500));

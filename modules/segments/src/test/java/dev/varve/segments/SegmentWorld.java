@@ -10,6 +10,7 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
+import dev.varve.simhost.Parts;
 import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimWorld;
 import dev.varve.storage.Block;
@@ -36,6 +37,14 @@ import java.util.stream.IntStream;
 final class SegmentWorld {
   static final byte[] FIRST = {};
   static final byte[] LAST = {-1, -1, -1, -1, -1};
+
+  /** Returns a keeper's defaults, with other limits on its reads. */
+  static SegmentConfig reading(long cacheBytes, int threads, int queued, int replyBytes) {
+    SegmentConfig config = Parts.with(SegmentConfig.defaults(), "directoryCacheBytes", cacheBytes);
+    config = Parts.with(config, "readThreads", threads);
+    config = Parts.with(config, "queuedReads", queued);
+    return Parts.with(config, "replyBytes", replyBytes);
+  }
 
   final SimWorld world;
   final MemoryRefs refs = new MemoryRefs();

@@ -156,12 +156,10 @@ record Setup(
   /** Also fixes every default that follows the size of the machine. */
   private static NodeConfig small() {
     NodeConfig config = Parts.with(NodeConfig.defaults(), "indexer", IndexerConfig.tiny());
-    config =
-        Parts.with(
-            config,
-            "segments",
-            SegmentConfig.defaults()
-                .withUpkeep(Duration.ofSeconds(3), Duration.ofSeconds(2), Duration.ofSeconds(4)));
+    config = Parts.with(config, "segments", SegmentConfig.defaults());
+    config = Parts.with(config, "segments.repairPause", Duration.ofSeconds(3));
+    config = Parts.with(config, "segments.standInAfter", Duration.ofSeconds(2));
+    config = Parts.with(config, "segments.scrubPause", Duration.ofSeconds(4));
     config = Parts.with(config, "segments.directoryCacheBytes", 1L << 20);
     config = Parts.with(config, "segments.preloadBytes", 1L << 30);
     config = Parts.with(config, "segments.openFiles", 1 << 16);

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.varve.api.Basis;
 import dev.varve.relay.load.CacheChunk;
 import dev.varve.runtime.Role;
+import dev.varve.simhost.Parts;
 import dev.varve.simhost.SimDisk;
 import dev.varve.simhost.SimNetwork;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
@@ -93,6 +95,41 @@ class RelayRestartTest {
       assertThat(stage.rig.figure("r1", "relay_restores_from_relay")).isEqualTo(1);
       askEveryClaim(stage);
     });
+  }
+
+  @Test
+  void familiesThatAreNotRecentAreReadByOneRelayAndKeptByNone() {
+    Stage.play(
+        2,
+        () -> {
+          Setup setup = Parts.with(Setup.plain(2), "nodes.relay.recentTransactions", 3L);
+          return Parts.with(setup, "nodes.relay.cacheBytes", 32L << 10);
+        },
+        stage -> {
+          stage.changeClaims(20 * Claims.CLAIMS);
+          stage.rig.setup.names(Role.INDEXER).forEach(name -> stage.rig.host(name).pause());
+          stage.changeClaims(Claims.CLAIMS);
+          stage.rig.setup.names(Role.INDEXER).forEach(name -> stage.rig.host(name).resume());
+          stage.until(() -> stage.indexedT() == stage.rig.ledger.shownT());
+          // A merge between two starts would give the relays different runs to search.
+          stage.world.runFor(Duration.ofSeconds(10));
+          stage.network.drop(message -> message.rpc().equals(CacheChunk.COPY.name()));
+          // Either may own the one stripe. The other's last start follows one of the owner's.
+          for (String relay : List.of("r1", "r2", "r1")) {
+            stage.rig.host(relay).kill();
+            stage.world.disk(relay).wipe();
+            stage.rig.start(relay);
+            stage.until(() -> stage.rig.figure(relay, "relay_warm") == 1);
+          }
+
+          double held = stage.rig.figure("r1", "relay_families");
+          double first = stage.rig.figure("r1", "relay_loaded_families");
+          double second = stage.rig.figure("r2", "relay_loaded_families");
+          assertThat(held).isPositive().isLessThan(Math.max(first, second));
+          assertThat(stage.rig.figure("r2", "relay_families")).isEqualTo(held);
+          assertThat(Math.min(first, second)).isZero();
+          askEveryClaim(stage);
+        });
   }
 
   @Test

@@ -41,6 +41,7 @@ public final class Parts {
     }
     try {
       Constructor<?> canonical = record.getClass().getDeclaredConstructor(types);
+      canonical.setAccessible(true);
       return (R) canonical.newInstance(values);
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException("cannot set " + path + " to " + value, e);

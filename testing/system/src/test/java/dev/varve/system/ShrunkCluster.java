@@ -18,6 +18,7 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Role;
 import dev.varve.segments.SegmentConfig;
+import dev.varve.simhost.Parts;
 import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimWorld;
 import dev.varve.transactor.pipeline.TransactorConfig;
@@ -79,8 +80,7 @@ final class ShrunkCluster {
         new NodeConfig(
             LogConfig.defaults()
                 .withSizes(size(2048, 1 << 20), size(128, 1 << 16), size(512, 1 << 20)),
-            SegmentConfig.defaults()
-                .withReads(size(1024, 1 << 20), size(1, 8), 2048, size(256, 1 << 20)),
+            segments(),
             transactor(),
             indexer(),
             dice.percent(70)
@@ -98,6 +98,13 @@ final class ShrunkCluster {
   }
 
   /** It saves its current values every few transactions, and warms up from that file. */
+  private SegmentConfig segments() {
+    SegmentConfig config = SegmentConfig.defaults();
+    config = Parts.with(config, "directoryCacheBytes", (long) size(1024, 1 << 20));
+    config = Parts.with(config, "readThreads", size(1, 8));
+    return Parts.with(config, "replyBytes", size(256, 1 << 20));
+  }
+
   private TransactorConfig transactor() {
     TransactorConfig usual = TransactorConfig.defaults();
     return new TransactorConfig(

@@ -38,11 +38,8 @@ import org.slf4j.LoggerFactory;
 public final class FamilyLoader implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FamilyLoader.class);
 
-  /** Nearly every open claim of the standard load is written within so many transactions. */
-  private static final long RECENT_TRANSACTIONS = 3_000_000;
-
-  /** Few claims that were written within so many have closed since. They are loaded first. */
-  private static final long LATEST_TRANSACTIONS = RECENT_TRANSACTIONS / 6;
+  /** Few claims that were written in the last sixth of the recent past have closed since. */
+  private static final int RECENT_PER_LATEST = 6;
 
   private static final Duration PACE = Duration.ofSeconds(1);
   private static final Duration CATCH_UP_STEP = Duration.ofMillis(500);
@@ -71,6 +68,7 @@ public final class FamilyLoader implements AutoCloseable {
   private final LongAdder copied;
   private final Follower follower;
   private final int maxDatoms;
+  private final long recentTransactions;
   private final boolean restored;
   private final Loop loop;
   private final LongAdder loaded;
@@ -95,6 +93,7 @@ public final class FamilyLoader implements AutoCloseable {
       Siblings siblings,
       Follower follower,
       int maxDatoms,
+      long recentTransactions,
       boolean restored) {
     this.host = host;
     this.db = db;
@@ -104,6 +103,7 @@ public final class FamilyLoader implements AutoCloseable {
             .counter("relay_copied_families", "Families taken from other relays while loading");
     this.follower = follower;
     this.maxDatoms = maxDatoms;
+    this.recentTransactions = recentTransactions;
     this.restored = restored;
     this.recoveredAtNs = host.nowNs();
     this.stallsAtNs = host.nowNs() + (restored ? 0 : STALL.toNanos());
@@ -187,13 +187,13 @@ public final class FamilyLoader implements AutoCloseable {
     long startNs = host.nowNs();
     catchUp();
     Runs runs = db.tiered.runs();
-    long recentT = runs.indexedT() - RECENT_TRANSACTIONS;
+    long recentT = runs.indexedT() - recentTransactions;
     long datoms = runs.estimate(new Runs.Read(Scan.all(Index.EAVT), 0, runs.indexedT(), false));
     allFits = datoms * BYTES_PER_DATOM < db.families.capacityBytes();
     // The last has those of a run that began earlier, which may be years of closed claims.
     List<RoaringBitmap> byAge =
         List.of(
-            runs.familiesSurelyAfter(runs.indexedT() - LATEST_TRANSACTIONS),
+            runs.familiesSurelyAfter(runs.indexedT() - recentTransactions / RECENT_PER_LATEST),
             runs.familiesSurelyAfter(recentT),
             runs.familiesAfter(recentT));
     loadTogether(byAge, RelayDb.Reason.RECENT, recentT);
@@ -324,10 +324,10 @@ public final class FamilyLoader implements AutoCloseable {
       PackedDatoms packed = PackedDatoms.of(datoms);
       if (count(packed.lastT()) || allFits) {
         db.offer(FamilyRecord.of(packed, db.tiered.schema()), t, reason);
-        loaded.increment();
       } else {
         db.passOver(family);
       }
+      loaded.increment();
     }
 
     /** Counts a family by its last transaction, and tells whether that is recent. */

@@ -11,7 +11,6 @@ import dev.varve.model.Ids;
 import dev.varve.model.Position;
 import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
-import dev.varve.relay.serve.ReadServer;
 import dev.varve.relay.store.FamilyStore;
 import dev.varve.relay.store.RelayDb;
 import dev.varve.runtime.Address;
@@ -19,7 +18,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Line;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,18 +42,17 @@ public final class WarmUpCalls {
   private WarmUpCalls() {}
 
   /** Blocks. It ends early if peers are reading, which warms the relay anyway. */
-  public static void make(Host host, Address self, RelayDb db) {
+  public static void make(Host host, Address self, RelayDb db, LongSupplier allReads) {
     FamilyStore store = db.families;
     int calls = Math.min(MOST_CALLS, store.size() / FAMILIES_PER_CALL);
     long startNs = host.nowNs();
     long family = CacheChunk.TOP;
     Line.Pool lines = host.network().lines(host, self, Line.Kind.CLAIMS);
-    LongAdder reads = ReadServer.countOfReads(host);
     int made = 0;
     try {
       while (calls >= LEAST_CALLS
           && made < calls
-          && reads.sum() - made < PEERS_CALLS
+          && allReads.getAsLong() - made < PEERS_CALLS
           && host.nowNs() - startNs < LIMIT.toNanos()
           && (family = store.familyBelow(family)) >= 0) {
         Timed<Read> call = new Timed<>(Timed.UNKNOWN, Timed.Priority.CLAIM, readOf(family, db));

@@ -43,7 +43,8 @@ public final class ReadServer {
     this.follower = follower;
     this.gate = gate;
     this.schemaLog = new SchemaLog(host);
-    this.reads = countOfReads(host);
+    this.reads =
+        host.metrics().counter("relay_reads", "Peers' requests for histories, dates or news");
     for (int rounds = 0; rounds <= MOST_COUNTED_ROUNDS; rounds++) {
       byRounds.add(
           host.metrics()
@@ -53,8 +54,8 @@ public final class ReadServer {
     }
   }
 
-  public static LongAdder countOfReads(Host host) {
-    return host.metrics().counter("relay_reads", "Peers' requests for histories, dates or news");
+  public long count() {
+    return reads.sum();
   }
 
   public CompletableFuture<Reply> read(Timed<Read> call) {

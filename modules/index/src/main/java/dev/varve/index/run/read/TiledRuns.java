@@ -24,7 +24,6 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import dev.varve.storage.Block;
-import dev.varve.storage.segment.SegmentProtocol.Read;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
