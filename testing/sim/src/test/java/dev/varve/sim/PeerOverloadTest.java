@@ -61,16 +61,7 @@ class PeerOverloadTest {
       load.stage.world.await(load.start(cached));
       load.stage.network.limit("p1", BYTES_A_SECOND * USUAL / best / 3);
 
-      List<CompletableFuture<Result>> reads = new ArrayList<>();
-      List<CompletableFuture<Result>> threads = new ArrayList<>();
-      for (int due = 1; due <= 14 * USUAL; due++) {
-        threads.removeIf(CompletableFuture::isDone);
-        List<CompletableFuture<Result>> begun =
-            load.atOnce(Math.min(128 - threads.size(), due - reads.size()));
-        threads.addAll(begun);
-        reads.addAll(begun);
-        load.stage.world.runFor(Duration.ofSeconds(1).dividedBy(USUAL));
-      }
+      List<CompletableFuture<Result>> reads = load.throughPool(128, 14);
       assertThat(reads.size()).as("reads that have had a thread").isEqualTo(14 * USUAL);
       load.stage.world.runFor(PROMPT.multipliedBy(2));
       reads.addAll(load.atOnce(15));
@@ -79,6 +70,38 @@ class PeerOverloadTest {
       assertThat(load.results(reads))
           .filteredOn(result -> !result.isAnswered())
           .allMatch(r -> r.failure == ErrorCode.OVERLOADED && r.took.compareTo(PROMPT) <= 0);
+    });
+  }
+
+  @Test
+  void aSmallPoolThatFallsSlowlyBehindIsShedToo() {
+    onNarrowLink(load -> {
+      int best = load.capacity();
+      load.offer(USUAL, 25);
+      load.stage.network.limit("p1", BYTES_A_SECOND * USUAL / best * 3 / 4);
+
+      List<Result> reads = load.results(load.throughPool(32, 20));
+      assertThat(reads).as("reads that have had a thread").hasSize(20 * USUAL);
+      List<Result> last = reads.subList(15 * USUAL, reads.size());
+      assertThat(last).filteredOn(Result::isPrompt).hasSizeGreaterThan(last.size() * 6 / 10);
+      assertThat(last)
+          .filteredOn(result -> !result.isAnswered())
+          .containsOnly(new Result(ErrorCode.OVERLOADED, Duration.ZERO));
+    });
+  }
+
+  @Test
+  void aSlowSpellAndMakingUpForItAreNoOverload() {
+    onNarrowLink(load -> {
+      int best = load.capacity();
+      load.offer(USUAL, 25);
+      load.stage.network.limit("p1", BYTES_A_SECOND * USUAL / best / 3);
+      load.stage.world.schedule(
+          Duration.ofSeconds(4), () -> load.stage.network.limit("p1", BYTES_A_SECOND));
+
+      assertThat(load.results(load.throughPool(128, 15)))
+          .hasSize(15 * USUAL)
+          .allMatch(Result::isAnswered);
     });
   }
 
@@ -349,6 +372,21 @@ class PeerOverloadTest {
       for (int i = 0; i < perSecond * seconds; i++) {
         reads.addAll(atOnce(1));
         stage.world.runFor(Duration.ofSeconds(1).dividedBy(perSecond));
+      }
+      return reads;
+    }
+
+    /** Offers the usual rate to so many threads, and returns the reads that have had one. */
+    List<CompletableFuture<Result>> throughPool(int size, int seconds) {
+      List<CompletableFuture<Result>> reads = new ArrayList<>();
+      List<CompletableFuture<Result>> threads = new ArrayList<>();
+      for (int due = 1; due <= seconds * USUAL; due++) {
+        threads.removeIf(CompletableFuture::isDone);
+        List<CompletableFuture<Result>> begun =
+            atOnce(Math.min(size - threads.size(), due - reads.size()));
+        threads.addAll(begun);
+        reads.addAll(begun);
+        stage.world.runFor(Duration.ofSeconds(1).dividedBy(USUAL));
       }
       return reads;
     }
