@@ -17,6 +17,7 @@ final class Overload {
   private static final long SURGE_BORNE_NS = Duration.ofSeconds(1).toNanos();
   private static final long BORNE_NS = Duration.ofSeconds(10).toNanos();
 
+  /** A peer's youth excuses a crowd for no longer, nor does a relay that has filled its cache. */
   private static final long MOST_EXCUSED_NS = Duration.ofMinutes(1).toNanos();
 
   private static final int CROWD = 48;
@@ -39,6 +40,7 @@ final class Overload {
   private static final double RECORD_MEMORY_NS = 600e9;
 
   private long allAnswers;
+  private long allCrowdedNs;
   private double readsPerNs;
   private double keptUpPerNs;
   private boolean asksMore;
@@ -75,7 +77,8 @@ final class Overload {
   /** Ends a period, and tells whether to start refusing reads. */
   boolean endPeriod(long lengthNs, int underWay, boolean isShedding, boolean isRelayFilling) {
     allAnswers += answers;
-    boolean isYoung = allAnswers < CALLS_WHILE_YOUNG;
+    allCrowdedNs += crowd > SMALL_CROWD ? lengthNs : 0;
+    boolean isYoung = allAnswers < CALLS_WHILE_YOUNG && allCrowdedNs < MOST_EXCUSED_NS;
     boolean late =
         crowd > (isYoung ? CROWD_WHILE_YOUNG : SMALL_CROWD)
             && delaysNs > answers * (crowd > CROWD ? LATE_NS : VERY_LATE_NS);
