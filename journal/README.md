@@ -118,6 +118,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | [The short path](short-path.md) | A claim without the hashes of changed keys, what a peer still compiles, and one busy peer |
 | [Cold claims](cold-claims.md) | Closed claims and lists from the relay's own disk and memory |
 | [Cold relays and overload](cold-and-overloaded-relays.md) | Why loading starved, and why peers did not shed on real processes |
+| [Every relay cold, under the full load](cold-relays-at-full-load.md) | Why two cores cannot do it in a minute, and why calls wait while a relay loads |
 | [Keeping the shared file, and deleting it](shared-file-kept.md) | Peers beside their relay, against peers apart from it |
 | [About 70 cores](seventy-cores.md) | The new read path and a zone's loss on separate machines |
 | [Cold starts, timed](cold-starts-timed.md) | A cold writer, cold relays and the backup drill on 32 cores |

@@ -23,3 +23,5 @@ Meanwhile it gives calls [an eighth of its time](../cold-and-overloaded-relays.m
 | The slowest commit to every peer, s | Over 60, over 60, 40 | 55, 48, 42 |
 
 No commit failed and no answer was wrong. Far fewer reads fail, but 17% fewer are prompt. By reading, that is because refused reads now go to storage and hold their callers' threads. It stays open.
+
+A loading relay now [makes calls wait](../cold-relays-at-full-load.md), and refuses none.

@@ -1,13 +1,10 @@
-package dev.varve.relay;
-
 import dev.varve.db.TieredDb;
+import dev.varve.relay.*;
+import dev.varve.relay.store.*;
 import dev.varve.index.root.StoredReader;
 import dev.varve.index.run.Runs;
 import dev.varve.index.run.format.PackedDatoms;
-import dev.varve.runtime.Cluster;
-import dev.varve.runtime.ClusterFile;
-import dev.varve.runtime.Credentials;
-import dev.varve.runtime.Host;
+import dev.varve.runtime.*;
 import dev.varve.runtime.system.SystemHost;
 import dev.varve.storage.tail.TailClient;
 import java.lang.management.ManagementFactory;
@@ -23,10 +20,11 @@ final class LoadCost {
     try (Host host = SystemHost.start("peer", cluster, null, null, own)) {
       StoredReader stored =
           StoredReader.of(host, cluster, new TailClient(host, cluster), config.runs());
-      Runs runs = stored.newest().join().runs();
-      FamilyStore store = new FamilyStore(new Pages(1L << 30, null), 1 << 28, 1 << 20);
+      var root = stored.newest().join();
+      Runs runs = root.runs();
+      FamilyStore store = new FamilyStore(new Pages(1L << 30), 1 << 28, 1 << 20);
       TieredDb tiered = new TieredDb(host, runs, stored::newestRuns, config.db());
-      RelayDb db = new RelayDb(tiered, store, null, host.metrics());
+      RelayDb db = new RelayDb(tiered, store, host);
       for (int round = 0; round < Integer.parseInt(args[1]); round++) {
         store.clear();
         load(runs, db);
@@ -37,8 +35,9 @@ final class LoadCost {
   private static void load(Runs runs, RelayDb db) {
     long threadNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     long processNs = processNs();
-    long[] bytes = {0};
-    RoaringBitmap left = db.lacking(runs.familiesAfter(0));
+    long startNs = System.nanoTime();
+    long[] sums = {0, 0};
+    RoaringBitmap left = db.lacking(runs.familiesAfter(0), RelayDb.Reason.RECENT);
     while (!left.isEmpty()) {
       RoaringBitmap some = left.limit(512);
       left.andNot(some);
@@ -49,19 +48,19 @@ final class LoadCost {
           (_, datoms) -> {
             if (datoms != null) {
               FamilyRecord whole = FamilyRecord.of(PackedDatoms.of(datoms), runs.schema());
-              bytes[0] += whole.header().unpackedBytes();
+              sums[0] += whole.header().unpackedBytes();
+              sums[1] += datoms.size();
               db.offer(whole, runs.indexedT(), RelayDb.Reason.RECENT);
             }
           });
     }
     System.out.printf(
-        "%d families, %d MB unpacked and %d packed. Seconds a GB: thread %.1f, process %.1f%n",
-        db.families.size(),
-        bytes[0] / 1_000_000,
-        db.families.usedBytes() / 1_000_000,
-        (double) (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - threadNs)
-            / bytes[0],
-        (double) (processNs() - processNs) / bytes[0]);
+        "%d families, %d datoms, %d MB unpacked and %d packed, in %.1f s. ns a datom: thread %.0f, process %.0f%n",
+        db.families.size(), sums[1],
+        sums[0] / 1_000_000,
+        db.families.usedBytes() / 1_000_000, (System.nanoTime() - startNs) / 1e9,
+        (double) (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - threadNs) / sums[1],
+        (double) (processNs() - processNs) / sums[1]);
   }
 
   private static long processNs() {
