@@ -30,6 +30,7 @@
     <module>modules/transactor</module>
     <module>modules/indexer</module>
     <module>modules/peer</module>
+    <module>modules/seal</module>
     <module>modules/audit</module>
     <module>modules/node</module>
     <module>modules/extract</module>
@@ -157,6 +158,11 @@
       <dependency>
         <groupId>dev.varve</groupId>
         <artifactId>varve-peer-core</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.varve</groupId>
+        <artifactId>varve-seal-core</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -289,6 +295,11 @@
         <groupId>org.bouncycastle</groupId>
         <artifactId>bcpkix-jdk18on</artifactId>
         <version>1.87</version>
+      </dependency>
+      <dependency>
+        <groupId>com.google.crypto.tink</groupId>
+        <artifactId>tink</artifactId>
+        <version>1.24.0</version>
       </dependency>
       <dependency>
         <groupId>com.nimbusds</groupId>

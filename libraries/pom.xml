@@ -13,6 +13,7 @@
   <modules>
     <module>peer</module>
     <module>node</module>
+    <module>seal</module>
   </modules>
 
   <build>
@@ -86,6 +87,10 @@
               <relocation>
                 <pattern>com.github.benmanes</pattern>
                 <shadedPattern>dev.varve.shaded.com.github.benmanes</shadedPattern>
+              </relocation>
+              <relocation>
+                <pattern>com.google.crypto</pattern>
+                <shadedPattern>dev.varve.shaded.com.google.crypto</shadedPattern>
               </relocation>
               <relocation>
                 <pattern>com.ibm.icu</pattern>

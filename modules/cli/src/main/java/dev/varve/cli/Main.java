@@ -30,6 +30,7 @@ import dev.varve.cli.data.Transact;
 import dev.varve.cli.imports.ImportCommand;
 import dev.varve.cli.node.RunNode;
 import dev.varve.cli.output.Console;
+import dev.varve.cli.seal.SealCommand;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
@@ -85,6 +86,7 @@ public final class Main {
           Tokens.class,
           Providers.class,
           RightsCommand.class,
+          SealCommand.class,
           Handover.class,
           Members.class,
           ZonesCommand.class,

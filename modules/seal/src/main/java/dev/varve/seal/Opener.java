@@ -1,0 +1,96 @@
+package dev.varve.seal;
+
+import dev.varve.api.Database;
+import dev.varve.model.Bytes;
+import dev.varve.model.VarveException;
+import java.lang.reflect.Method;
+import java.lang.reflect.RecordComponent;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens the sealed values of one result, on one thread. The first key that is not cached makes it
+ * fetch all that the result needs, in one round trip. If that fails, it does not ask again.
+ */
+public final class Opener {
+  private final Seal seal;
+  private final KeyCache keys;
+  private final Database db;
+  private final @Nullable Object result;
+  private final Map<UUID, Opened> failed = new HashMap<>();
+
+  Opener(Seal seal, KeyCache keys, Database db, @Nullable Object result) {
+    this.seal = seal;
+    this.keys = keys;
+    this.db = db;
+    this.result = result;
+  }
+
+  /**
+   * Opens a value. One that was sealed for another subject or attribute is unavailable.
+   *
+   * @param value the {@link Bytes} that were read, or null if there were none
+   * @return null only for null
+   */
+  public @Nullable Opened open(UUID subject, String attribute, @Nullable Object value) {
+    int id = seal.idOf(db, attribute);
+    if (value == null) {
+      return null;
+    }
+    if (!(value instanceof Bytes sealed)) {
+      throw VarveException.invalid("a sealed value is Bytes, not " + value.getClass().getSimpleName());
+    }
+    KeyCache.Held key = keys.get(subject);
+    if (key == null && !failed.containsKey(subject)) {
+      key = fetchAllWith(subject);
+    }
+    return key == null ? failed.get(subject) : key.open(id, sealed);
+  }
+
+  private KeyCache.@Nullable Held fetchAllWith(UUID subject) {
+    Set<UUID> wanted = new HashSet<>();
+    gather(result, wanted);
+    wanted.removeIf(other -> keys.get(other) != null || failed.containsKey(other));
+    wanted.add(subject);
+    try {
+      Map<UUID, KeyCache.Held> fetched = keys.fetch(List.copyOf(wanted));
+      wanted.removeAll(fetched.keySet());
+      wanted.forEach(one -> failed.put(one, new Opened.Unavailable("the key store has no subject " + one)));
+      return fetched.get(subject);
+    } catch (VarveException e) {
+      wanted.forEach(one -> failed.put(one, new Opened.Unavailable(e.getMessage())));
+      return null;
+    }
+  }
+
+  private static void gather(@Nullable Object data, Set<UUID> subjects) {
+    switch (data) {
+      case Bytes bytes -> Optional.ofNullable(Envelope.subject(bytes)).ifPresent(subjects::add);
+      case Map<?, ?> map -> gather(map.values(), subjects);
+      case Collection<?> many -> many.forEach(one -> gather(one, subjects));
+      case Optional<?> maybe -> gather(maybe.orElse(null), subjects);
+      case Record record -> {
+        for (RecordComponent component : record.getClass().getRecordComponents()) {
+          gather(read(component.getAccessor(), record), subjects);
+        }
+      }
+      case null, default -> {}
+    }
+  }
+
+  private static @Nullable Object read(Method accessor, Record record) {
+    try {
+      accessor.setAccessible(true);
+      return accessor.invoke(record);
+    } catch (ReflectiveOperationException e) {
+      throw VarveException.from(e);
+    }
+  }
+}

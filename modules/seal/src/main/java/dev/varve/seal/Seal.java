@@ -1,0 +1,105 @@
+package dev.varve.seal;
+
+import dev.varve.api.Basis;
+import dev.varve.api.Connection;
+import dev.varve.api.Database;
+import dev.varve.model.Attribute;
+import dev.varve.model.Bytes;
+import dev.varve.model.Keyword;
+import dev.varve.model.ValueType;
+import dev.varve.model.VarveException;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.LongSupplier;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Seals texts under the key of their subject, who is a person with a random UUID. Thread-safe, and
+ * meant to live as long as the application. Failures are {@link VarveException}s.
+ */
+public final class Seal {
+  private record Found(long entity) {}
+
+  private final Connection varve;
+  private final KeyStore store;
+  private final KeyCache keys;
+
+  /**
+   * Makes no call, so an application can start while the key store is down.
+   *
+   * @param varve a connection with no viewer
+   * @param keyStore a pool of connections to PostgreSQL's primary
+   * @param masterKey 64 random bytes
+   */
+  public Seal(Connection varve, DataSource keyStore, byte[] masterKey) {
+    this(varve, keyStore, masterKey, System::nanoTime);
+  }
+
+  Seal(Connection varve, DataSource keyStore, byte[] masterKey, LongSupplier clockNs) {
+    this.varve = varve;
+    this.store = new KeyStore(keyStore, masterKey, varve.info());
+    this.keys = new KeyCache(store, clockNs);
+  }
+
+  /**
+   * Returns the value to write for a {@code bytes} attribute. The same arguments always give the
+   * same bytes. The subject's key is made at its first use, and is durable on return.
+   *
+   * @throws VarveException {@code FORBIDDEN} if the subject is erased, {@code UNAVAILABLE} if the
+   *     key store fails
+   */
+  public Bytes seal(UUID subject, String attribute, String text) {
+    int id = idOf(varve.db(), attribute);
+    return Envelope.seal(store.keyFor(subject, id, text), subject, id, text);
+  }
+
+  /**
+   * Returns what opens the values of one read.
+   *
+   * @param result what was read from {@code db}: maps, records and collections, to any depth
+   */
+  public Opener opener(Database db, @Nullable Object result) {
+    return new Opener(this, keys, db, result);
+  }
+
+  /** Returns the subject that a value names, for a reader who has no other way to know it. */
+  public static UUID subjectOf(Bytes sealed) {
+    UUID subject = Envelope.subject(sealed);
+    if (subject == null) {
+      throw VarveException.invalid("these bytes are no sealed value");
+    }
+    return subject;
+  }
+
+  /**
+   * Returns the entities that have exactly this text in {@code db}, but for erased subjects' texts.
+   *
+   * @throws VarveException {@code UNAVAILABLE} if the key store fails
+   */
+  public List<Long> find(Database db, String attribute, String text) {
+    List<Bytes> values = store.sealedAs(idOf(db, attribute), text);
+    String query = "[:find ?e :in $ [?v ...] :where [?e " + Keyword.of(attribute) + " ?v]]";
+    return db.query(Found.class, query, values).stream().map(Found::entity).toList();
+  }
+
+  public Erasures erasures() {
+    return new Erasures(varve, store, keys::forget);
+  }
+
+  /** A name may be newer than the value that was read, or than this peer's basis. */
+  int idOf(Database db, String name) {
+    Keyword ident = Keyword.of(name);
+    Attribute attribute = db.schema().attribute(ident);
+    if (attribute == null) {
+      attribute = varve.db().schema().attribute(ident);
+    }
+    if (attribute == null) {
+      attribute = varve.db(Basis.NEWEST.synced()).schema().attribute(ident);
+    }
+    if (attribute == null || attribute.type() != ValueType.BYTES) {
+      throw VarveException.invalid(name + " is no attribute of the type bytes");
+    }
+    return attribute.id();
+  }
+}
