@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The bytes of a sealed value: {@code VSE}, the version 1, the subject's UUID, and then the text
  * under the subject's {@link Key}. It is bound to the attribute's id, which a renaming keeps. The
- * text is UTF-8, then the byte 0x80, then zeros up to a multiple of 32 bytes, which blurs its length.
+ * text is UTF-8, then the byte 0x80, then zeros up to a multiple of 32 bytes, which blurs its
+ * length.
  */
 final class Envelope {
   private static final int MAGIC = 0x56534501;
@@ -55,7 +56,9 @@ final class Envelope {
   static @Nullable String open(Key key, UUID subject, int attribute, Bytes sealed) {
     byte[] padded =
         key.decrypt(
-            subject, attribute, Arrays.copyOfRange(sealed.toArray(), HEADER_BYTES, sealed.length()));
+            subject,
+            attribute,
+            Arrays.copyOfRange(sealed.toArray(), HEADER_BYTES, sealed.length()));
     if (padded == null) {
       return null;
     }

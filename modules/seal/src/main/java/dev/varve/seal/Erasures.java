@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * taken: call again, which takes none twice. References and users are kept for ever, in clear.
  */
 public final class Erasures {
-  private static final String STEPS = "SELECT subject, at, action, reference, who FROM varve_seal.steps";
+  private static final String STEPS =
+      "SELECT subject, at, action, reference, who FROM varve_seal.steps";
   private static final int LONGEST_NAME = 200;
 
   /**
@@ -96,7 +97,8 @@ public final class Erasures {
   public Sweep sweep() {
     StepFacts facts = facts();
     Set<Step> inVarve = facts.read(null);
-    Set<Step> inStore = Set.copyOf(Sql.maintain(store.source, sql -> sql.rows(STEPS, Erasures::step)));
+    Set<Step> inStore =
+        Set.copyOf(Sql.maintain(store.source, sql -> sql.rows(STEPS, Erasures::step)));
     List<UUID> behind =
         Stream.concat(inVarve.stream(), inStore.stream())
             .filter(step -> !inVarve.contains(step) || !inStore.contains(step))
@@ -156,7 +158,8 @@ public final class Erasures {
     Standing before = Standing.of(steps);
     Instant now = now(sql);
     if (request != null
-        && before.needs(request.action, request.reference, now.minus(store.settings(sql).grace()))) {
+        && before.needs(
+            request.action, request.reference, now.minus(store.settings(sql).grace()))) {
       // Steps keep their order even if the clock goes back.
       Instant next = steps.isEmpty() ? now : before.steps().getLast().at().plusNanos(1_000);
       Instant at = next.isAfter(now) ? next : now;
@@ -174,7 +177,8 @@ public final class Erasures {
             step.user());
       }
     }
-    sql.run("UPDATE varve_seal.keys SET state = ? WHERE subject = ?", after.state().name(), subject);
+    sql.run(
+        "UPDATE varve_seal.keys SET state = ? WHERE subject = ?", after.state().name(), subject);
     if (after.state() == State.DESTROYED) {
       sql.run("UPDATE varve_seal.keys SET wrapped = NULL WHERE subject = ?", subject);
       sql.run("DELETE FROM varve_seal.hashes WHERE subject = ?", subject);

@@ -55,7 +55,8 @@ final class KeyCache {
       } else if (entry.erased()) {
         return new Opened.Erased();
       } else if (entry.key() == null) {
-        return new Opened.Unavailable("the key of " + subject + " is lost, or under another master key");
+        return new Opened.Unavailable(
+            "the key of " + subject + " is lost, or under another master key");
       }
       String text = Envelope.open(entry.key(), subject, attribute, sealed);
       return text != null

@@ -77,7 +77,8 @@ final class KeyStore {
           sql.run(
               """
               INSERT INTO varve_seal.store VALUES (1, ?, ?, ?)
-              ON CONFLICT (format) DO UPDATE SET grace_seconds = excluded.grace_seconds""",
+              ON CONFLICT (format) DO UPDATE SET grace_seconds = excluded.grace_seconds\
+              """,
               origin,
               master.encrypt(origin, STORE_SECRET, Key.draw()),
               grace.toSeconds());
@@ -109,21 +110,25 @@ final class KeyStore {
         source,
         sql -> {
           byte[] hash = settings(sql).hash("value " + attribute, text);
-          // It writes even if the key is there. That locks out an erasure, and makes the commit wait
+          // It writes even if the key is there. That locks out an erasure, and makes the commit
+          // wait
           // for a standby that an earlier, broken call may not have reached.
           Entry entry =
-              sql.rows(
+              sql
+                  .rows(
                       """
                       INSERT INTO varve_seal.keys AS k (subject, wrapped) VALUES (?, ?)
                       ON CONFLICT (subject) DO UPDATE
                         SET wrapped = coalesce(k.wrapped, excluded.wrapped) WHERE k.state = 'LIVE'
-                      RETURNING subject, state, wrapped""",
+                      RETURNING subject, state, wrapped\
+                      """,
                       this::entry,
                       subject,
                       master.encrypt(subject, SUBJECT_KEY, Key.draw()))
                   .stream()
                   .findFirst()
-                  .orElseThrow(() -> new VarveException(ErrorCode.FORBIDDEN, subject + " is erased"));
+                  .orElseThrow(
+                      () -> new VarveException(ErrorCode.FORBIDDEN, subject + " is erased"));
           sql.run(
               "INSERT INTO varve_seal.hashes VALUES (?, ?) ON CONFLICT DO NOTHING", subject, hash);
           return entry.soundKey();
@@ -150,7 +155,8 @@ final class KeyStore {
                 sql.rows(
                     """
                     SELECT subject, state, wrapped FROM varve_seal.keys JOIN varve_seal.hashes USING (subject)
-                    WHERE hash = ? AND state = 'LIVE'""",
+                    WHERE hash = ? AND state = 'LIVE'\
+                    """,
                     this::entry,
                     (Object) settings(sql).hash("value " + attribute, text)));
     return entries.stream()

@@ -45,7 +45,8 @@ public final class Opener {
       return null;
     }
     if (!(value instanceof Bytes sealed)) {
-      throw VarveException.invalid("a sealed value is Bytes, not " + value.getClass().getSimpleName());
+      throw VarveException.invalid(
+          "a sealed value is Bytes, not " + value.getClass().getSimpleName());
     }
     KeyCache.Held key = keys.get(subject);
     if (key == null && !failed.containsKey(subject)) {
@@ -62,7 +63,8 @@ public final class Opener {
     try {
       Map<UUID, KeyCache.Held> fetched = keys.fetch(List.copyOf(wanted));
       wanted.removeAll(fetched.keySet());
-      wanted.forEach(one -> failed.put(one, new Opened.Unavailable("the key store has no subject " + one)));
+      wanted.forEach(
+          one -> failed.put(one, new Opened.Unavailable("the key store has no subject " + one)));
       return fetched.get(subject);
     } catch (VarveException e) {
       wanted.forEach(one -> failed.put(one, new Opened.Unavailable(e.getMessage())));

@@ -14,11 +14,14 @@ import java.util.UUID;
 final class Scrubber {
   private static final String PENDING = "state = 'DESTROYED' AND NOT scrubbed";
 
-  /** A rewrite keeps what a transaction may still see, which is what is younger than its horizon. */
+  /**
+   * A rewrite keeps what a transaction may still see, which is what is younger than its horizon.
+   */
   private static final String GONE =
       """
       SELECT subject FROM %s k WHERE %s AND age(k.xmin) >
-        (SELECT max(age(relfrozenxid)) FROM pg_class WHERE oid IN (?::regclass, ?::regclass))""";
+        (SELECT max(age(relfrozenxid)) FROM pg_class WHERE oid IN (?::regclass, ?::regclass))\
+      """;
 
   private static final int TRIES = 5;
 
@@ -31,7 +34,8 @@ final class Scrubber {
             """
             SELECT name || ' = ' || wanted FROM pg_settings JOIN
               (VALUES ('fsync', 'on'), ('wal_recycle', 'off'), ('wal_keep_size', '0')) v (name, wanted)
-            USING (name) WHERE setting <> wanted ORDER BY name""",
+            USING (name) WHERE setting <> wanted ORDER BY name\
+            """,
             row -> row.getString(1));
     if (!wrong.isEmpty()) {
       throw VarveException.invalid("the key store's server needs " + String.join(", ", wrong));

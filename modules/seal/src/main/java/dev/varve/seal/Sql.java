@@ -44,7 +44,8 @@ final class Sql {
         source,
         sql -> {
           sql.connection.setAutoCommit(false);
-          sql.run("SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SET LOCAL synchronous_commit = on");
+          sql.run(
+              "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SET LOCAL synchronous_commit = on");
           try {
             T result = work.run(sql);
             sql.connection.commit();
@@ -63,7 +64,9 @@ final class Sql {
       return work.run(new Sql(connection));
     } catch (SQLException e) {
       String why =
-          "42P01".equals(e.getSQLState()) ? "it has no tables: run varve seal init" : e.getMessage();
+          "42P01".equals(e.getSQLState())
+              ? "it has no tables: run varve seal init"
+              : e.getMessage();
       throw new VarveException(ErrorCode.UNAVAILABLE, "the key store failed: " + why, e);
     }
   }

@@ -64,7 +64,8 @@ public record Standing(State state, List<String> holds, List<Step> steps) {
       case LIFT -> {
         refuseIf(
             steps.stream()
-                .noneMatch(step -> step.action() == Action.HOLD && step.reference().equals(reference)),
+                .noneMatch(
+                    step -> step.action() == Action.HOLD && step.reference().equals(reference)),
             "was never held for " + reference);
         yield holds.contains(reference);
       }

@@ -31,13 +31,15 @@ final class StepFacts {
        {:db/ident :seal/at :db/valueType :db.type/instant :db/cardinality :db.cardinality/one}
        {:db/ident :seal/action :db/valueType :db.type/string :db/cardinality :db.cardinality/one}
        {:db/ident :seal/reference :db/valueType :db.type/string :db/cardinality :db.cardinality/one}
-       {:db/ident :seal/user :db/valueType :db.type/string :db/cardinality :db.cardinality/one}]""";
+       {:db/ident :seal/user :db/valueType :db.type/string :db/cardinality :db.cardinality/one}]\
+      """;
 
   private static final String STEPS =
       """
       [:find ?signature ?subject ?at ?action ?reference ?user :in $ %s
        :where [?s :seal/subject ?subject] [?s :seal/signature ?signature] [?s :seal/at ?at]
-              [?s :seal/action ?action] [?s :seal/reference ?reference] [?s :seal/user ?user]]""";
+              [?s :seal/action ?action] [?s :seal/reference ?reference] [?s :seal/user ?user]]\
+      """;
 
   private final Connection varve;
   private final Settings settings;
@@ -67,7 +69,11 @@ final class StepFacts {
       Step.Action action = Step.Action.valueOf(((String) row.get(3)).toUpperCase(Locale.ROOT));
       steps.add(
           new Step(
-              (UUID) row.get(1), (Instant) row.get(2), action, (String) row.get(4), (String) row.get(5)));
+              (UUID) row.get(1),
+              (Instant) row.get(2),
+              action,
+              (String) row.get(4),
+              (String) row.get(5)));
     }
     return steps;
   }
@@ -86,7 +92,8 @@ final class StepFacts {
     Map<String, Object> facts =
         Map.of(
             "seal/signature",
-                signature(List.of(step.subject(), step.at(), action, step.reference(), step.user())),
+                signature(
+                    List.of(step.subject(), step.at(), action, step.reference(), step.user())),
             "seal/subject", step.subject(),
             "seal/at", step.at(),
             "seal/action", action,

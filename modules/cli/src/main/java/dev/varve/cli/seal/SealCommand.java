@@ -55,7 +55,8 @@ public final class SealCommand {
         keys.setUrl(url);
       } catch (IllegalArgumentException _) {
         // Its message would show the password.
-        throw VarveException.invalid("--keys takes a URL such as jdbc:postgresql://host/keys?user=varve");
+        throw VarveException.invalid(
+            "--keys takes a URL such as jdbc:postgresql://host/keys?user=varve");
       }
       byte[] master = Files.readAllBytes(masterKey);
       PeerConfig config = PeerConfig.defaults().withDatabase(database.get());
@@ -90,11 +91,10 @@ public final class SealCommand {
               description = "How long an erasure can be cancelled.")
           int days)
       throws IOException {
-    stores.print(
-        erasures -> {
-          erasures.init(Duration.ofDays(days));
-          return "The key store is ready";
-        });
+    stores.print(erasures -> {
+      erasures.init(Duration.ofDays(days));
+      return "The key store is ready";
+    });
   }
 
   @Command(description = "Forbid erasing a person, for one matter.")
@@ -125,12 +125,12 @@ public final class SealCommand {
 
   @Command(description = "Bring both stores up to date, and destroy the keys whose grace is over.")
   void sweep(@Mixin Stores stores) throws IOException {
-    stores.print(
-        erasures -> {
-          Erasures.Sweep sweep = erasures.sweep();
-          return "Brought %s up to date, and destroyed %s"
-              .formatted(Console.count(sweep.caughtUp(), "subject"), Console.count(sweep.destroyed(), "key"));
-        });
+    stores.print(erasures -> {
+      Erasures.Sweep sweep = erasures.sweep();
+      return "Brought %s up to date, and destroyed %s"
+          .formatted(
+              Console.count(sweep.caughtUp(), "subject"), Console.count(sweep.destroyed(), "key"));
+    });
   }
 
   private static String describe(Standing standing) {
@@ -139,7 +139,9 @@ public final class SealCommand {
       text.append(", and held for ").append(String.join(", ", standing.holds()));
     }
     for (Step step : standing.steps()) {
-      text.append("\n%s  %-7s  %s  by %s".formatted(step.at(), lower(step.action()), step.reference(), step.user()));
+      text.append(
+          "\n%s  %-7s  %s  by %s"
+              .formatted(step.at(), lower(step.action()), step.reference(), step.user()));
     }
     return text.toString();
   }
