@@ -2,6 +2,7 @@ package dev.varve.cli;
 
 import dev.varve.cli.access.Providers;
 import dev.varve.cli.access.RightsCommand;
+import dev.varve.cli.access.SealCommand;
 import dev.varve.cli.access.Secrets;
 import dev.varve.cli.access.Tokens;
 import dev.varve.cli.backup.BackupCommand;
@@ -30,7 +31,6 @@ import dev.varve.cli.data.Transact;
 import dev.varve.cli.imports.ImportCommand;
 import dev.varve.cli.node.RunNode;
 import dev.varve.cli.output.Console;
-import dev.varve.cli.seal.SealCommand;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;

@@ -160,7 +160,7 @@ class SealKillsTest {
       assertThat(stores.name(person)).isEqualTo(after);
     }
     assertThat(SealTest.actions(stores.varve, person))
-        .containsExactly("hold", "lift", "erase", "destroy");
+        .containsExactly("HOLD", "LIFT", "ERASE", "DESTROY");
     assertThat(
             stores.postgres.admin(
                 "SELECT subject FROM varve_seal.keys WHERE wrapped IS NOT NULL OR NOT scrubbed"))

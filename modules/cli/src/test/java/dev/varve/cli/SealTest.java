@@ -101,20 +101,19 @@ class SealTest {
     assertThat(filesWith("Quillfeather")).isEmpty();
     assertThat(filesWith(key)).as("the table and the write-ahead log").hasSizeGreaterThan(1);
 
-    assertThat(shell.ok("seal hold", id, "M-1", "--user", "u-1").out()).contains("held for M-1");
+    assertThat(shell.ok("seal hold", id, "M-1", "--user", "u-1").out()).contains("held for [M-1]");
     assertThat(shell.run("seal erase", id, "R-1", "--user", "u-2").err())
-        .isEqualTo("varve: forbidden: the subject is held for M-1");
+        .isEqualTo("varve: forbidden: the subject is held for [M-1]");
     shell.ok("seal lift", id, "M-1", "--user", "u-1");
-    assertThat(shell.ok("seal erase", id, "R-1", "--user", "u-2").out()).contains("is disabled");
+    assertThat(shell.ok("seal erase", id, "R-1", "--user", "u-2").out()).contains("was erased");
     assertThat(shell.ok("seal sweep").out()).contains("destroyed 1 key");
 
     assertThat(Stream.of("Quillfeather", key, hash).flatMap(text -> filesWith(text).stream()))
         .isEmpty();
     assertThat(SealedStores.name(seal, before, person)).isEqualTo(new Erased());
     assertThat(stores.name(other)).isEqualTo(new Clear("Kept"));
-    assertThat(shell.ok("seal status", id).out())
-        .containsSubsequence("is destroyed", "hold", "lift", "erase", "destroy");
-    assertThat(actions(varve, person)).containsExactly("hold", "lift", "erase", "destroy");
+    assertThat(shell.ok("seal status", id).out()).contains("was destroyed");
+    assertThat(actions(varve, person)).containsExactly("HOLD", "LIFT", "ERASE", "DESTROY");
     assertThat(shell.ok("pull", "party/person=" + id, "[*]", "--as-of", "" + before.t()).out())
         .isEqualTo(pulled);
     shell.ok("check", "export.json", "--key", "db/credentials/checkpoint.pub");
@@ -130,7 +129,7 @@ class SealTest {
       fails(ErrorCode.UNAVAILABLE, "still in", erasures::sweep);
       assertThat(filesWith(key)).isNotEmpty();
     }
-    assertThat(erasures.sweep().destroyed()).isEqualTo(1);
+    assertThat(erasures.sweep()).isEqualTo(1);
     assertThat(filesWith(key)).isEmpty();
   }
 
@@ -250,17 +249,16 @@ class SealTest {
     assertThat(SealedStores.name(seal, varve.db(), person)).isEqualTo(new Clear("Ann"));
     assertThat(erasures.erase(person, "R-1", "u")).isEqualTo(erasures.erase(person, "R-1", "u"));
     assertThat(SealedStores.name(seal, varve.db(), person)).isEqualTo(new Erased());
-    assertThat(erasures.sweep().destroyed()).isZero();
-    fails(ErrorCode.FORBIDDEN, "cancel that first", () -> erasures.hold(person, "M-1", "u"));
+    assertThat(erasures.sweep()).isZero();
+    fails(ErrorCode.FORBIDDEN, "can still be cancelled", () -> erasures.hold(person, "M-1", "u"));
     erasures.cancel(person, "R-1", "u");
     assertThat(SealedStores.name(seal, varve.db(), person)).isEqualTo(new Clear("Ann"));
     List.of("M-1", "M-2", "M-2").forEach(matter -> erasures.hold(person, matter, "u"));
     assertThat(erasures.lift(person, "M-1", "u")).isEqualTo(erasures.lift(person, "M-1", "u"));
-    fails(ErrorCode.FORBIDDEN, "held for M-2", () -> erasures.erase(person, "R-1", "u"));
-    fails(ErrorCode.FORBIDDEN, "never held", () -> erasures.lift(person, "M-3", "u"));
+    fails(ErrorCode.FORBIDDEN, "held for [M-2]", () -> erasures.erase(person, "R-1", "u"));
     fails(ErrorCode.INVALID, "no subject", () -> erasures.erase(UUID.randomUUID(), "R-1", "u"));
-    fails(ErrorCode.INVALID, "200 bytes", () -> erasures.hold(person, "", "u"));
-    assertThat(actions(varve, person)).containsExactly("erase", "cancel", "hold", "hold", "lift");
+    fails(ErrorCode.INVALID, "printable", () -> erasures.hold(person, "M\n3", "u"));
+    assertThat(actions(varve, person)).containsExactly("ERASE", "CANCEL", "HOLD", "HOLD", "LIFT");
   }
 
   @Test
@@ -295,7 +293,7 @@ class SealTest {
             .isEqualTo(ErrorCode.FORBIDDEN);
         outcomes.add((held ? hold : erase).resultNow().state());
         assertThat(stores.name(person)).isEqualTo(held ? new Clear("Ann") : new Erased());
-        assertThat(actions(varve, person)).containsExactly(held ? "hold" : "erase");
+        assertThat(actions(varve, person)).containsExactly(held ? "HOLD" : "ERASE");
       }
     }
     assertThat(outcomes).containsExactlyInAnyOrder(State.LIVE, State.DISABLED);
@@ -314,12 +312,12 @@ class SealTest {
                 "seal/at",
                 Instant.now(),
                 "seal/action",
-                "destroy",
+                "DESTROY",
                 "seal/reference",
                 "R-1",
                 "seal/user",
                 "u")));
-    assertThat(erasures.sweep()).isEqualTo(new Erasures.Sweep(0, 0));
+    assertThat(erasures.sweep()).isZero();
     assertThat(stores.name(person)).isEqualTo(new Clear("Ann"));
   }
 
@@ -340,8 +338,8 @@ class SealTest {
     erasures.sweep();
 
     stores.postgres.restore();
-    fails(ErrorCode.FORBIDDEN, "held for M-1", () -> erasures.erase(held, "R-4", "u"));
-    assertThat(erasures.sweep()).isEqualTo(new Erasures.Sweep(4, 2));
+    fails(ErrorCode.FORBIDDEN, "held for [M-1]", () -> erasures.erase(held, "R-4", "u"));
+    assertThat(erasures.sweep()).isEqualTo(2);
     assertThat(Stream.of(erased, held, reprieved, lost, lostAndErased).map(stores::name))
         .hasToString("[[erased], Bo, Cy, [unavailable], [erased]]");
     assertThat(filesWith(key)).isEmpty();
@@ -369,10 +367,10 @@ class SealTest {
       assertThat(actions(restored, erased)).isEmpty();
       assertThat(SealedStores.name(after, restored.db(), erased)).isEqualTo(new Erased());
       assertThat(SealedStores.name(after, restored.db(), held)).isEqualTo(new Clear("Bo"));
-      fails(ErrorCode.FORBIDDEN, "held for M-1", () -> after.erasures().erase(held, "R-2", "u"));
-      assertThat(shell.ok("seal sweep").out()).contains("Brought 2 subjects");
-      assertThat(actions(restored, erased)).containsExactly("erase", "destroy");
-      assertThat(actions(restored, held)).containsExactly("hold");
+      fails(ErrorCode.FORBIDDEN, "held for [M-1]", () -> after.erasures().erase(held, "R-2", "u"));
+      shell.ok("seal sweep");
+      assertThat(actions(restored, erased)).containsExactly("ERASE", "DESTROY");
+      assertThat(actions(restored, held)).containsExactly("HOLD");
     } finally {
       shell.ok("down");
     }

@@ -1,22 +1,30 @@
 package dev.varve.seal;
 
-import com.google.crypto.tink.DeterministicAead;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.crypto.tink.subtle.AesSiv;
-import com.google.crypto.tink.subtle.Random;
+import dev.varve.model.Bytes;
 import dev.varve.model.VarveException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
+import java.util.Arrays;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A key of AES-SIV (RFC 5297). That has no nonce, so a write that is sent again has the same bytes.
- * Everything is bound to an owner and a purpose, and opens under no other.
+ *
+ * <p>What it seals starts with {@code VSE}, the version 1 and the subject's UUID. Those and the
+ * attribute's id, which a renaming keeps, are the associated data. The clear bytes are followed by
+ * 0x80 and zeros up to a multiple of 32, which blurs their length.
  */
 final class Key {
   static final int BYTES = 64;
+  private static final int MAGIC = 0x56534501;
+  private static final int HEADER_BYTES = 20;
+  private static final int PADDED_TO = 32;
 
-  private final DeterministicAead cipher;
+  private final AesSiv cipher;
 
   Key(byte[] secret) {
     try {
@@ -26,32 +34,51 @@ final class Key {
     }
   }
 
-  static byte[] draw() {
-    return Random.randBytes(BYTES);
+  /** Refuses a text that would not come back as it is. */
+  static byte[] encode(String text) {
+    if (!UTF_8.newEncoder().canEncode(text)) {
+      throw VarveException.invalid("the text has half of a surrogate pair");
+    }
+    return text.getBytes(UTF_8);
   }
 
-  byte[] encrypt(UUID owner, long purpose, byte[] clear) {
+  byte[] seal(UUID subject, int attribute, byte[] clear) {
+    byte[] padded = Arrays.copyOf(clear, (clear.length / PADDED_TO + 1) * PADDED_TO);
+    padded[clear.length] = (byte) 0x80;
+    byte[] bound = binding(subject, attribute);
     try {
-      return cipher.encryptDeterministically(clear, binding(owner, purpose));
+      byte[] body = cipher.encryptDeterministically(padded, bound);
+      ByteBuffer sealed = ByteBuffer.allocate(HEADER_BYTES + body.length);
+      return sealed.put(bound, 0, HEADER_BYTES).put(body).array();
     } catch (GeneralSecurityException e) {
       throw VarveException.from(e);
     }
   }
 
-  /** Returns null unless this key encrypted exactly those bytes, for that owner and purpose. */
-  byte @Nullable [] decrypt(UUID owner, long purpose, byte[] encrypted) {
+  /** Returns null unless this key sealed the bytes, for that subject and attribute. */
+  byte @Nullable [] open(UUID subject, int attribute, byte[] sealed) {
+    byte[] body = Arrays.copyOfRange(sealed, HEADER_BYTES, sealed.length);
     try {
-      return cipher.decryptDeterministically(encrypted, binding(owner, purpose));
+      byte[] padded = cipher.decryptDeterministically(body, binding(subject, attribute));
+      int end = padded.length - 1;
+      while (padded[end] == 0) {
+        end--;
+      }
+      return Arrays.copyOf(padded, end);
     } catch (GeneralSecurityException e) {
       return null;
     }
   }
 
-  private static byte[] binding(UUID owner, long purpose) {
-    return ByteBuffer.allocate(24)
-        .putLong(owner.getMostSignificantBits())
-        .putLong(owner.getLeastSignificantBits())
-        .putLong(purpose)
-        .array();
+  static @Nullable UUID subjectOf(Bytes sealed) {
+    ByteBuffer bytes = ByteBuffer.wrap(sealed.toArray());
+    boolean isSealed = bytes.remaining() > HEADER_BYTES && bytes.getInt() == MAGIC;
+    return isSealed ? new UUID(bytes.getLong(), bytes.getLong()) : null;
+  }
+
+  private static byte[] binding(UUID subject, int attribute) {
+    ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + Integer.BYTES).putInt(MAGIC);
+    bytes.putLong(subject.getMostSignificantBits()).putLong(subject.getLeastSignificantBits());
+    return bytes.putInt(attribute).array();
   }
 }

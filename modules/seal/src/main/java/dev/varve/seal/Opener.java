@@ -8,7 +8,6 @@ import java.lang.reflect.RecordComponent;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -45,8 +44,7 @@ public final class Opener {
       return null;
     }
     if (!(value instanceof Bytes sealed)) {
-      throw VarveException.invalid(
-          "a sealed value is Bytes, not " + value.getClass().getSimpleName());
+      throw VarveException.invalid("a sealed value is of the class Bytes");
     }
     KeyCache.Held key = keys.get(subject);
     if (key == null && !failed.containsKey(subject)) {
@@ -60,21 +58,23 @@ public final class Opener {
     gather(result, wanted);
     wanted.removeIf(other -> keys.get(other) != null || failed.containsKey(other));
     wanted.add(subject);
+    Map<UUID, KeyCache.Held> fetched = Map.of();
+    Opened failure = new Opened.Unavailable("the key store has no such subject");
     try {
-      Map<UUID, KeyCache.Held> fetched = keys.fetch(List.copyOf(wanted));
-      wanted.removeAll(fetched.keySet());
-      wanted.forEach(
-          one -> failed.put(one, new Opened.Unavailable("the key store has no subject " + one)));
-      return fetched.get(subject);
+      fetched = keys.fetch(wanted);
     } catch (VarveException e) {
-      wanted.forEach(one -> failed.put(one, new Opened.Unavailable(e.getMessage())));
-      return null;
+      failure = new Opened.Unavailable(e.getMessage());
     }
+    wanted.removeAll(fetched.keySet());
+    for (UUID missing : wanted) {
+      failed.put(missing, failure);
+    }
+    return fetched.get(subject);
   }
 
   private static void gather(@Nullable Object data, Set<UUID> subjects) {
     switch (data) {
-      case Bytes bytes -> Optional.ofNullable(Envelope.subject(bytes)).ifPresent(subjects::add);
+      case Bytes bytes -> Optional.ofNullable(Key.subjectOf(bytes)).ifPresent(subjects::add);
       case Map<?, ?> map -> gather(map.values(), subjects);
       case Collection<?> many -> many.forEach(one -> gather(one, subjects));
       case Optional<?> maybe -> gather(maybe.orElse(null), subjects);

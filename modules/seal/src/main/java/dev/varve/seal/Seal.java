@@ -1,6 +1,5 @@
 package dev.varve.seal;
 
-import dev.varve.api.Basis;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.model.Attribute;
@@ -38,7 +37,9 @@ public final class Seal {
 
   Seal(Connection varve, DataSource keyStore, byte[] masterKey, LongSupplier clockNs) {
     this.varve = varve;
-    this.store = new KeyStore(keyStore, masterKey, varve.info());
+    var lineage = varve.info().lineage();
+    UUID origin = lineage.isEmpty() ? varve.info().id() : lineage.getFirst().parent();
+    this.store = new KeyStore(keyStore, new Key(masterKey), origin);
     this.keys = new KeyCache(store, clockNs);
   }
 
@@ -51,7 +52,7 @@ public final class Seal {
    */
   public Bytes seal(UUID subject, String attribute, String text) {
     int id = idOf(varve.db(), attribute);
-    return Envelope.seal(store.keyFor(subject, id, text), subject, id, text);
+    return Bytes.copyOf(Sql.transact(store.source(), sql -> store.seal(sql, subject, id, text)));
   }
 
   /**
@@ -63,13 +64,9 @@ public final class Seal {
     return new Opener(this, keys, db, result);
   }
 
-  /** Returns the subject that a value names, for a reader who has no other way to know it. */
-  public static UUID subjectOf(Bytes sealed) {
-    UUID subject = Envelope.subject(sealed);
-    if (subject == null) {
-      throw VarveException.invalid("these bytes are no sealed value");
-    }
-    return subject;
+  /** Returns the subject that a value names, or null if it is not sealed. */
+  public static @Nullable UUID subjectOf(Bytes sealed) {
+    return Key.subjectOf(sealed);
   }
 
   /**
@@ -78,24 +75,23 @@ public final class Seal {
    * @throws VarveException {@code UNAVAILABLE} if the key store fails
    */
   public List<Long> find(Database db, String attribute, String text) {
-    List<Bytes> values = store.sealedAs(idOf(db, attribute), text);
+    int id = idOf(db, attribute);
+    List<byte[]> values =
+        Sql.call(store.source(), Sql.QUICK_MS, sql -> store.sealedAs(sql, id, text));
     String query = "[:find ?e :in $ [?v ...] :where [?e " + Keyword.of(attribute) + " ?v]]";
     return db.query(Found.class, query, values).stream().map(Found::entity).toList();
   }
 
   public Erasures erasures() {
-    return new Erasures(varve, store, keys::forget);
+    return new Erasures(varve, store, keys);
   }
 
-  /** A name may be newer than the value that was read, or than this peer's basis. */
+  /** A name may be newer than the value that was read. */
   int idOf(Database db, String name) {
     Keyword ident = Keyword.of(name);
     Attribute attribute = db.schema().attribute(ident);
     if (attribute == null) {
       attribute = varve.db().schema().attribute(ident);
-    }
-    if (attribute == null) {
-      attribute = varve.db(Basis.NEWEST.synced()).schema().attribute(ident);
     }
     if (attribute == null || attribute.type() != ValueType.BYTES) {
       throw VarveException.invalid(name + " is no attribute of the type bytes");

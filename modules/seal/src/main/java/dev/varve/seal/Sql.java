@@ -10,93 +10,60 @@ import java.util.ArrayList;
 import java.util.List;
 import javax.sql.DataSource;
 
-/** One borrowed connection to PostgreSQL. Whatever goes wrong with it is {@code UNAVAILABLE}. */
-final class Sql {
-  private static final int TIMEOUT_MS = 5_000;
-  private static final int MAINTENANCE_TIMEOUT_MS = 600_000;
+/** Calls to PostgreSQL on a borrowed connection. Whatever goes wrong there is UNAVAILABLE. */
+record Sql(Connection connection) {
+  static final int QUICK_MS = 5_000;
+  static final int SLOW_MS = 600_000;
 
-  interface Work<T> {
-    T run(Sql sql) throws SQLException;
-  }
-
-  interface Row<T> {
-    T read(ResultSet row) throws SQLException;
-  }
-
-  private final Connection connection;
-
-  private Sql(Connection connection) {
-    this.connection = connection;
+  interface Work<A, T> {
+    T apply(A on) throws SQLException;
   }
 
   /** Runs statements that each stand alone, at one round trip each. */
-  static <T> T read(DataSource source, Work<T> work) {
-    return borrow(source, TIMEOUT_MS, work);
-  }
-
-  static <T> T maintain(DataSource source, Work<T> work) {
-    return borrow(source, MAINTENANCE_TIMEOUT_MS, work);
-  }
-
-  /** Runs a transaction that is durable on return, whatever the server's or the pool's defaults. */
-  static <T> T write(DataSource source, Work<T> work) {
-    return read(
-        source,
-        sql -> {
-          sql.connection.setAutoCommit(false);
-          sql.run(
-              "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SET LOCAL synchronous_commit = on");
-          try {
-            T result = work.run(sql);
-            sql.connection.commit();
-            return result;
-          } catch (RuntimeException e) {
-            sql.connection.rollback();
-            throw e;
-          }
-        });
-  }
-
-  private static <T> T borrow(DataSource source, int timeoutMs, Work<T> work) {
+  static <T> T call(DataSource source, int timeoutMs, Work<Sql, T> work) {
     try (Connection connection = source.getConnection()) {
       connection.setNetworkTimeout(Runnable::run, timeoutMs);
       connection.setAutoCommit(true);
-      return work.run(new Sql(connection));
+      return work.apply(new Sql(connection));
     } catch (SQLException e) {
-      String why =
-          "42P01".equals(e.getSQLState())
-              ? "it has no tables: run varve seal init"
-              : e.getMessage();
-      throw new VarveException(ErrorCode.UNAVAILABLE, "the key store failed: " + why, e);
+      throw new VarveException(ErrorCode.UNAVAILABLE, "the key store failed: " + e.getMessage(), e);
+    }
+  }
+
+  /** Runs a transaction that is durable on return, whatever the server's or the pool's defaults. */
+  static <T> T transact(DataSource source, Work<Sql, T> work) {
+    return call(source, QUICK_MS, sql -> sql.transact(work));
+  }
+
+  <T> T transact(Work<Sql, T> work) throws SQLException {
+    connection.setAutoCommit(false);
+    run("SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SET LOCAL synchronous_commit = on");
+    try {
+      T result = work.apply(this);
+      connection.commit();
+      return result;
+    } catch (RuntimeException e) {
+      connection.rollback();
+      throw e;
     }
   }
 
   void run(String text, Object... arguments) throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(text)) {
-      bind(statement, arguments).execute();
-    }
+    rows(text, row -> row, arguments);
   }
 
-  <T> List<T> rows(String text, Row<T> reader, Object... arguments) throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(text);
-        ResultSet found = bind(statement, arguments).executeQuery()) {
+  <T> List<T> rows(String text, Work<ResultSet, T> reader, Object... arguments)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(text)) {
+      for (int i = 0; i < arguments.length; i++) {
+        statement.setObject(i + 1, arguments[i]);
+      }
       List<T> rows = new ArrayList<>();
-      while (found.next()) {
-        rows.add(reader.read(found));
+      ResultSet found = statement.execute() ? statement.getResultSet() : null;
+      while (found != null && found.next()) {
+        rows.add(reader.apply(found));
       }
       return rows;
     }
-  }
-
-  private PreparedStatement bind(PreparedStatement statement, Object[] arguments)
-      throws SQLException {
-    for (int i = 0; i < arguments.length; i++) {
-      statement.setObject(
-          i + 1,
-          arguments[i] instanceof List<?> subjects
-              ? connection.createArrayOf("uuid", subjects.toArray())
-              : arguments[i]);
-    }
-    return statement;
   }
 }
