@@ -18,7 +18,7 @@ import org.postgresql.ds.PGConnectionPoolDataSource;
 
 /** Reads twin claims of about 300 facts in turn: one with its personal data in clear, one sealed. */
 public class OpenCost {
-  static final int CLAIMS = 1_000;
+  static final int CLAIMS = 300;
   static final String PATTERN = "[* {:claim/parties [*]}]";
   static Connection varve;
   static Seal seal;
@@ -42,37 +42,33 @@ public class OpenCost {
         Thread.ofPlatform().daemon().start(() -> { while (true) varve.transact(List.of()); });
       }
       Random random = new Random(1);
-      double[] ratios = new double[200];
-      long[] total = new long[2];
-      for (int round = -200; round < ratios.length; round++) {
-        long[] ns = new long[2];
-        for (int turn = 0; turn < 2; turn++) {
-          int side = (turn + round) & 1;
+      // The sides: in clear, sealed and not opened, sealed and opened. Short turns share the noise.
+      int rounds = 2_000;
+      long[][] ns = new long[3][rounds];
+      for (int round = -1_500; round < rounds; round++) {
+        for (int turn = 0; turn < 3; turn++) {
+          int side = Math.floorMod(turn + round, 3);
           long began = System.nanoTime();
-          for (int i = 0; i < 1_000; i++) read(random.nextInt(CLAIMS), side == 1, notes);
-          ns[side] = System.nanoTime() - began;
-        }
-        if (round >= 0) {
-          ratios[round] = (double) ns[1] / ns[0];
-          total[0] += ns[0];
-          total[1] += ns[1];
+          for (int i = 0; i < 50; i++) read(random.nextInt(CLAIMS), side, notes);
+          ns[side][Math.max(round, 0)] = System.nanoTime() - began;
         }
       }
-      Arrays.sort(ratios);
-      System.out.printf("%s: clear %.1f us, sealed %.1f us, median ratio %.3f%n", List.of(args), total[0] / 2e8, total[1] / 2e8, ratios[100]);
+      double[] us = Arrays.stream(ns).mapToDouble(side -> Arrays.stream(side).sorted().toArray()[rounds / 2] / 50e3).toArray();
+      System.out.printf("%s: clear %.1f us, not opened %.1f, opened %.1f, ratio %.3f%n", List.of(args), us[0], us[1], us[2], us[2] / us[0]);
       seal = new Seal(varve, keys, master);
       long began = System.nanoTime();
-      for (int i = 0; i < CLAIMS; i++) read(i, true, notes);
+      for (int i = 0; i < CLAIMS; i++) read(i, 2, notes);
       System.out.printf("  with no key cached: %.0f us%n", (System.nanoTime() - began) / 1e3 / CLAIMS);
     }
     System.exit(0);
   }
 
   /** Both sides take the same values out of the result, and check each. */
-  static void read(int n, boolean sealed, boolean notes) {
+  static void read(int n, int side, boolean notes) {
+    boolean sealed = side > 0;
     Database db = varve.db();
     Map<?, ?> claim = db.pull(PATTERN, List.of("claim/number", (sealed ? "S-" : "C-") + n));
-    Opener opener = sealed ? seal.opener(db, claim) : null;
+    Opener opener = side == 2 ? seal.opener(db, claim) : null;
     UUID person = null;
     for (Object each : (List<?>) claim.get("claim/parties")) {
       Map<?, ?> party = (Map<?, ?>) each;
@@ -87,6 +83,7 @@ public class OpenCost {
 
   static void check(Opener opener, UUID person, Map<?, ?> entity, String attribute, int length) {
     Object value = entity.get(attribute);
+    if (opener == null && value instanceof dev.varve.model.Bytes) return;
     String text = opener == null ? (String) value : ((Opened.Clear) opener.open(person, attribute, value)).text();
     if (text.length() != length) throw new AssertionError(text);
   }

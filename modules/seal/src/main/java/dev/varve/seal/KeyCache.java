@@ -9,7 +9,6 @@ import dev.varve.model.Bytes;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,18 +24,22 @@ final class KeyCache {
   private static final int MOST_OPENED = 8;
   private static final int LONGEST_OPENED_BYTES = 300;
 
-  private record Value(int attribute, Bytes sealed) {}
+  private record Known(int attribute, Opened value) {}
 
-  record Held(KeyStore.Entry entry, long askedNs, Map<Value, Opened> opened) {
+  record Held(KeyStore.Entry entry, long askedNs, Map<Bytes, Known> opened) {
     Opened open(int attribute, Bytes sealed) {
-      Value value = new Value(attribute, sealed);
-      return sealed.length() <= LONGEST_OPENED_BYTES && opened.size() < MOST_OPENED
-          ? opened.computeIfAbsent(value, this::decrypt)
-          : Objects.requireNonNullElseGet(opened.get(value), () -> decrypt(value));
+      Known known = opened.get(sealed);
+      if (known == null || known.attribute != attribute) {
+        known = new Known(attribute, decrypt(attribute, sealed));
+        if (sealed.length() <= LONGEST_OPENED_BYTES && opened.size() < MOST_OPENED) {
+          opened.put(sealed, known);
+        }
+      }
+      return known.value;
     }
 
-    private Opened decrypt(Value value) {
-      if (!entry.subject().equals(Key.subjectOf(value.sealed))) {
+    private Opened decrypt(int attribute, Bytes sealed) {
+      if (!entry.subject().equals(Key.subjectOf(sealed))) {
         return new Opened.Unavailable("the value was not sealed for " + entry.subject());
       }
       Key key = entry.key();
@@ -44,7 +47,7 @@ final class KeyCache {
         String why = "the key is lost, or under another master key";
         return entry.erased() ? new Opened.Erased() : new Opened.Unavailable(why);
       }
-      byte[] text = key.open(entry.subject(), value.attribute, value.sealed.toArray());
+      byte[] text = key.open(entry.subject(), attribute, sealed.toArray());
       return text != null
           ? new Opened.Clear(new String(text, UTF_8))
           : new Opened.Unavailable("the value is damaged, or of another attribute or key");

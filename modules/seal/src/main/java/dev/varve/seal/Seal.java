@@ -88,10 +88,13 @@ public final class Seal {
 
   /** A name may be newer than the value that was read. */
   int idOf(Database db, String name) {
-    Keyword ident = Keyword.of(name);
-    Attribute attribute = db.schema().attribute(ident);
+    // Checking the spelling takes longer than opening a value, so only a miss does.
+    Attribute attribute = db.schema().attribute(new Keyword(name));
     if (attribute == null) {
-      attribute = varve.db().schema().attribute(ident);
+      attribute = db.schema().attribute(Keyword.of(name));
+    }
+    if (attribute == null) {
+      attribute = varve.db().schema().attribute(Keyword.of(name));
     }
     if (attribute == null || attribute.type() != ValueType.BYTES) {
       throw VarveException.invalid(name + " is no attribute of the type bytes");
