@@ -1,6 +1,5 @@
 package dev.varve.seal;
 
-import dev.varve.api.Connection;
 import dev.varve.model.VarveException;
 import dev.varve.seal.Standing.Action;
 import dev.varve.seal.Standing.State;
@@ -37,14 +36,12 @@ public final class Erasures {
     }
   }
 
-  private final Connection varve;
+  private final Seal seal;
   private final KeyStore store;
-  private final KeyCache cache;
 
-  Erasures(Connection varve, KeyStore store, KeyCache cache) {
-    this.varve = varve;
-    this.store = store;
-    this.cache = cache;
+  Erasures(Seal seal) {
+    this.seal = seal;
+    this.store = seal.store;
   }
 
   /** Sets up the key store, or changes how long an erased key stays before a sweep destroys it. */
@@ -52,7 +49,7 @@ public final class Erasures {
     if (grace.isNegative()) {
       throw VarveException.invalid("the grace cannot be negative");
     }
-    Sql.call(store.source(), Sql.SLOW_MS, sql -> sql.transact(tx -> store.create(tx, grace)));
+    store.call(KeyStore.SLOW_MS, sql -> sql.transact(tx -> store.create(tx, grace)));
   }
 
   /** Forbids erasing a subject until this matter's hold is lifted. An erased one is refused. */
@@ -86,25 +83,26 @@ public final class Erasures {
    */
   public int sweep() {
     Set<Step> inVarve = facts().read(null);
-    Set<Step> inStore = Sql.call(store.source(), Sql.SLOW_MS, sql -> steps(sql, ""));
+    Set<Step> inStore = store.call(KeyStore.SLOW_MS, sql -> steps(sql, ""));
     Stream.concat(inVarve.stream(), inStore.stream())
         .filter(step -> !inVarve.contains(step) || !inStore.contains(step))
         .map(Step::subject)
         .distinct()
         .forEach(this::status);
-    Sql.call(store.source(), Sql.SLOW_MS, sql -> steps(sql, "WHERE state = 'DISABLED'")).stream()
-        .map(Step::subject)
-        .distinct()
-        .forEach(subject -> settle(subject, new Request(Action.DESTROY, "sweep", "sweep")));
-    return Sql.call(store.source(), Sql.SLOW_MS, Scrubber::scrub);
+    for (Step step : store.call(KeyStore.SLOW_MS, sql -> steps(sql, "WHERE state = 'DISABLED'"))) {
+      settle(step.subject(), new Request(Action.DESTROY, "sweep", "sweep"));
+    }
+    return store.call(KeyStore.SLOW_MS, Scrubber::scrub);
   }
 
   /** Either store may have been restored, so a request is judged by the steps of both. */
   private Standing settle(UUID subject, @Nullable Request request) {
     StepFacts facts = facts();
     Set<Step> inVarve = facts.read(subject);
-    List<Step> steps = Sql.transact(store.source(), sql -> decide(sql, subject, inVarve, request));
-    cache.forget(subject);
+    List<Step> steps =
+        store.call(
+            KeyStore.QUICK_MS, sql -> sql.transact(tx -> decide(tx, subject, inVarve, request)));
+    seal.keys.forget(subject);
     steps.stream().filter(step -> !inVarve.contains(step)).forEach(facts::write);
     return Standing.of(steps);
   }
@@ -144,7 +142,7 @@ public final class Erasures {
   }
 
   private StepFacts facts() {
-    return new StepFacts(varve, Sql.call(store.source(), Sql.QUICK_MS, store::settings));
+    return new StepFacts(seal.varve, store.call(KeyStore.QUICK_MS, store::settings));
   }
 
   private static Set<Step> steps(Sql sql, String where, Object... with) throws SQLException {

@@ -77,7 +77,7 @@ final class KeyCache {
   Map<UUID, Held> fetch(Set<UUID> subjects) {
     long askedNs = clockNs.getAsLong();
     Map<UUID, Held> fetched = new HashMap<>();
-    for (var entry : Sql.call(store.source(), Sql.QUICK_MS, sql -> store.fetch(sql, subjects))) {
+    for (var entry : store.call(KeyStore.QUICK_MS, sql -> store.fetch(sql, subjects))) {
       fetched.put(entry.subject(), new Held(entry, askedNs, new ConcurrentHashMap<>()));
     }
     cache.putAll(fetched);

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param origin the identity that a database shares with all that are restored from it
  */
 record KeyStore(DataSource source, Key master, UUID origin) {
+  static final int QUICK_MS = 5_000;
+  static final int SLOW_MS = 600_000;
+
   // The master key seals these as if they were attributes.
   private static final int SUBJECT_KEY = -1;
   private static final int STORE_SECRET = -2;
@@ -46,12 +49,6 @@ record KeyStore(DataSource source, Key master, UUID origin) {
       -- ANALYZE would copy samples of these into pg_statistic.
       ALTER TABLE varve_seal.keys ALTER wrapped SET STATISTICS 0;
       ALTER TABLE varve_seal.hashes ALTER hash SET STATISTICS 0\
-      """;
-
-  private static final String SET_UP =
-      """
-      INSERT INTO varve_seal.store VALUES (1, ?, ?)
-      ON CONFLICT (format) DO UPDATE SET grace_seconds = excluded.grace_seconds\
       """;
 
   /**
@@ -90,10 +87,24 @@ record KeyStore(DataSource source, Key master, UUID origin) {
     }
   }
 
+  /** Runs statements that each stand alone, at one round trip each. */
+  <T> T call(int timeoutMs, Sql.Work<Sql, T> work) {
+    try (var connection = source.getConnection()) {
+      connection.setNetworkTimeout(Runnable::run, timeoutMs);
+      connection.setAutoCommit(true);
+      return work.apply(new Sql(connection));
+    } catch (SQLException e) {
+      throw new VarveException(ErrorCode.UNAVAILABLE, "the key store failed: " + e.getMessage(), e);
+    }
+  }
+
   Settings create(Sql sql, Duration grace) throws SQLException {
     Scrubber.checkServer(sql);
     sql.run(TABLES);
-    sql.run(SET_UP, master.seal(origin, STORE_SECRET, Random.randBytes(32)), grace.toSeconds());
+    byte[] secret = master.seal(origin, STORE_SECRET, Random.randBytes(32));
+    sql.run(
+        "INSERT INTO varve_seal.store VALUES (1, ?, 0) ON CONFLICT DO NOTHING", (Object) secret);
+    sql.run("UPDATE varve_seal.store SET grace_seconds = ?", grace.toSeconds());
     return settings(sql);
   }
 

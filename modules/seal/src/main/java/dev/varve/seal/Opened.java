@@ -2,7 +2,6 @@ package dev.varve.seal;
 
 /** What a reader gets for a sealed value. Each prints as a screen might show it. */
 public sealed interface Opened {
-  /** The value. */
   record Clear(String text) implements Opened {
     @Override
     public String toString() {

@@ -20,14 +20,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Opener {
   private final Seal seal;
-  private final KeyCache keys;
   private final Database db;
   private final @Nullable Object result;
   private final Map<UUID, Opened> failed = new HashMap<>();
 
-  Opener(Seal seal, KeyCache keys, Database db, @Nullable Object result) {
+  Opener(Seal seal, Database db, @Nullable Object result) {
     this.seal = seal;
-    this.keys = keys;
     this.db = db;
     this.result = result;
   }
@@ -46,7 +44,7 @@ public final class Opener {
     if (!(value instanceof Bytes sealed)) {
       throw VarveException.invalid("a sealed value is of the class Bytes");
     }
-    KeyCache.Held key = keys.get(subject);
+    KeyCache.Held key = seal.keys.get(subject);
     if (key == null && !failed.containsKey(subject)) {
       key = fetchAllWith(subject);
     }
@@ -56,12 +54,12 @@ public final class Opener {
   private KeyCache.@Nullable Held fetchAllWith(UUID subject) {
     Set<UUID> wanted = new HashSet<>();
     gather(result, wanted);
-    wanted.removeIf(other -> keys.get(other) != null || failed.containsKey(other));
+    wanted.removeIf(other -> seal.keys.get(other) != null || failed.containsKey(other));
     wanted.add(subject);
     Map<UUID, KeyCache.Held> fetched = Map.of();
     Opened failure = new Opened.Unavailable("the key store has no such subject");
     try {
-      fetched = keys.fetch(wanted);
+      fetched = seal.keys.fetch(wanted);
     } catch (VarveException e) {
       failure = new Opened.Unavailable(e.getMessage());
     }
@@ -80,19 +78,16 @@ public final class Opener {
       case Optional<?> maybe -> gather(maybe.orElse(null), subjects);
       case Record record -> {
         for (RecordComponent component : record.getClass().getRecordComponents()) {
-          gather(read(component.getAccessor(), record), subjects);
+          Method accessor = component.getAccessor();
+          accessor.setAccessible(true);
+          try {
+            gather(accessor.invoke(record), subjects);
+          } catch (ReflectiveOperationException e) {
+            throw VarveException.from(e);
+          }
         }
       }
       case null, default -> {}
-    }
-  }
-
-  private static @Nullable Object read(Method accessor, Record record) {
-    try {
-      accessor.setAccessible(true);
-      return accessor.invoke(record);
-    } catch (ReflectiveOperationException e) {
-      throw VarveException.from(e);
     }
   }
 }

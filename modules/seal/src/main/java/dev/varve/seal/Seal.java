@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class Seal {
   private record Found(long entity) {}
 
-  private final Connection varve;
-  private final KeyStore store;
-  private final KeyCache keys;
+  final Connection varve;
+  final KeyStore store;
+  final KeyCache keys;
 
   /**
    * Makes no call, so an application can start while the key store is down.
@@ -52,7 +52,9 @@ public final class Seal {
    */
   public Bytes seal(UUID subject, String attribute, String text) {
     int id = idOf(varve.db(), attribute);
-    return Bytes.copyOf(Sql.transact(store.source(), sql -> store.seal(sql, subject, id, text)));
+    return Bytes.copyOf(
+        store.call(
+            KeyStore.QUICK_MS, sql -> sql.transact(tx -> store.seal(tx, subject, id, text))));
   }
 
   /**
@@ -61,7 +63,7 @@ public final class Seal {
    * @param result what was read from {@code db}: maps, records and collections, to any depth
    */
   public Opener opener(Database db, @Nullable Object result) {
-    return new Opener(this, keys, db, result);
+    return new Opener(this, db, result);
   }
 
   /** Returns the subject that a value names, or null if it is not sealed. */
@@ -76,23 +78,19 @@ public final class Seal {
    */
   public List<Long> find(Database db, String attribute, String text) {
     int id = idOf(db, attribute);
-    List<byte[]> values =
-        Sql.call(store.source(), Sql.QUICK_MS, sql -> store.sealedAs(sql, id, text));
+    List<byte[]> values = store.call(KeyStore.QUICK_MS, sql -> store.sealedAs(sql, id, text));
     String query = "[:find ?e :in $ [?v ...] :where [?e " + Keyword.of(attribute) + " ?v]]";
     return db.query(Found.class, query, values).stream().map(Found::entity).toList();
   }
 
   public Erasures erasures() {
-    return new Erasures(varve, store, keys);
+    return new Erasures(this);
   }
 
   /** A name may be newer than the value that was read. */
   int idOf(Database db, String name) {
     // Checking the spelling takes longer than opening a value, so only a miss does.
     Attribute attribute = db.schema().attribute(new Keyword(name));
-    if (attribute == null) {
-      attribute = db.schema().attribute(Keyword.of(name));
-    }
     if (attribute == null) {
       attribute = varve.db().schema().attribute(Keyword.of(name));
     }
