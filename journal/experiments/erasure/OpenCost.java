@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
 import org.postgresql.ds.PGConnectionPoolDataSource;
 
 /** Reads twin claims of about 300 facts in turn: one with its personal data in clear, one sealed. */
@@ -39,21 +40,22 @@ public class OpenCost {
       boolean notes = args[0].equals("notes");
       boolean writes = args.length > 1;
       if (writes) {
-        Thread.ofPlatform().daemon().start(() -> { while (true) varve.transact(List.of()); });
+        Thread.ofPlatform().daemon().start(() -> { while (true) { varve.transact(List.of()); LockSupport.parkNanos(2_000_000); } });
       }
       Random random = new Random(1);
       // The sides: in clear, sealed and not opened, sealed and opened. Short turns share the noise.
-      int rounds = 2_000;
+      int rounds = 2_000, reads = writes ? 1 : 50;
       long[][] ns = new long[3][rounds];
       for (int round = -1_500; round < rounds; round++) {
         for (int turn = 0; turn < 3; turn++) {
           int side = Math.floorMod(turn + round, 3);
+          if (writes) LockSupport.parkNanos(3_000_000);
           long began = System.nanoTime();
-          for (int i = 0; i < 50; i++) read(random.nextInt(CLAIMS), side, notes);
+          for (int i = 0; i < reads; i++) read(random.nextInt(CLAIMS), side, notes);
           ns[side][Math.max(round, 0)] = System.nanoTime() - began;
         }
       }
-      double[] us = Arrays.stream(ns).mapToDouble(side -> Arrays.stream(side).sorted().toArray()[rounds / 2] / 50e3).toArray();
+      double[] us = Arrays.stream(ns).mapToDouble(side -> Arrays.stream(side).sorted().toArray()[rounds / 2] / 1e3 / reads).toArray();
       System.out.printf("%s: clear %.1f us, not opened %.1f, opened %.1f, ratio %.3f%n", List.of(args), us[0], us[1], us[2], us[2] / us[0]);
       seal = new Seal(varve, keys, master);
       long began = System.nanoTime();

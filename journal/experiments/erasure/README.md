@@ -8,5 +8,5 @@ cost() { java --enable-native-access=ALL-UNNAMED -cp 'target/dependency/*' ../..
 cost load
 cost parties          # opens three names and three addresses
 cost notes            # and nine notes
-cost notes writes     # while another thread commits
+cost parties writes   # 300 reads a second, while another thread commits
 ```
