@@ -145,7 +145,7 @@ class SealKillsTest {
       }
       if (!killed && left.get() < 0) {
         killed = true;
-        if (keys != stores.keys && (done || i > 0)) {
+        if (!stores.keys.equals(keys) && (done || i > 0)) {
           assertThat(stores.name(person)).isInstanceOf(Opened.Unavailable.class);
         }
         restart.call();
