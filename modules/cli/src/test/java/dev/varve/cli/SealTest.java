@@ -434,7 +434,7 @@ class SealTest {
                 return FileVisitResult.CONTINUE;
               }
 
-              /** A running store may delete a file at any time. */
+              // A running store may delete a file at any time.
               @Override
               public FileVisitResult visitFileFailed(Path file, IOException e) throws IOException {
                 return e instanceof NoSuchFileException
