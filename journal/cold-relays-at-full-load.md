@@ -49,7 +49,7 @@ No peer left the relay once it was back. It was warm after 32 s, and reads were 
 - **The guess was that limiting fetches would free the cores.** A list starts its fetches in a first attempt on the network thread, before any limit. That thread also answers pings and other relays. So peers found the relay silent every few seconds, and went to storage and back.
   Relays copied next to nothing from each other, most likely for the same reason, and so each decoded everything.
 - **A peer that has opened storage follows the whole feed,** and did so for 30 s after its last use. It now stops 1 s after a relay is back. That was not timed alone.
-- A relay says that it is filling only while it has loaded something in the last 3 s. So one that is cut off from storage still loses its peers.
+- A relay says that it is filling only while it has loaded something in the last 3 s. So one that is cut off from storage still loses its peers, though reads in the first 2 s of that can time out.
 - Afterwards the application has a backlog, which looks like overload. Relay and peer bear it for twice as long as the loading took.
 
 ## Loading is not several times cheaper

@@ -11,4 +11,6 @@ LIMIT_S = 60
 printed, _ = scenario("cold-relays", "--reads", "12000")
 line = next(line for line in printed.splitlines() if line.startswith("relays:wipe"))
 normal = re.search(r"normal after (\d+) s", line)
-finish(", 0 failed," in line and normal is not None and int(normal[1]) <= LIMIT_S, "Cold relays: " + line.split(": ", 1)[1])
+finish(
+    ", 0 failed," in line and normal is not None and int(normal[1]) <= LIMIT_S, "Cold relays: " + line.split(": ", 1)[1]
+)

@@ -3,6 +3,7 @@ package dev.varve.peer.relayed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.feed.RelayLoad;
+import dev.varve.feed.Timed;
 import dev.varve.model.Position;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
@@ -21,8 +22,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** The 25 peers of one machine, among 20 relays that only answer polls. */
+/** Peers among relays that have no database. */
 class RelaysTest {
   private static final int PEERS = 25;
   private static final Position NOW = new Position(1, 1, true);
@@ -72,6 +75,33 @@ class RelaysTest {
       back = now;
     }
     assertThat(back).isEqualTo(PEERS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, relay", "false, storage"})
+  void aLateCallGoesToStorageUnlessItsRelayIsFilling(boolean filling, String source) {
+    Cluster.Node node =
+        new Cluster.Node("r", Role.RELAY, new Address("r", 1), new Address("r", 2), false, false);
+    SimHost relay = world.host(node);
+    Rpc<Timed<Unit>, Unit> slow = Timed.of(POLL);
+    relay.network().serve(POLL, (_, _) -> Unit.done());
+    relay.network().serve(slow, (_, _) -> relay.delay(Duration.ofSeconds(4)));
+    relay
+        .network()
+        .serve(
+            RelayLoad.ASK,
+            (_, _) ->
+                CompletableFuture.completedFuture(
+                    new RelayLoad(relay.nowNs(), true, false, filling, 0)));
+    SimHost host = world.host("p", Role.PEER);
+    Relays peer = start(host, new Cluster(new UUID(0, 0), List.of(node)));
+    world.runFor(Duration.ofSeconds(1));
+
+    CompletableFuture<String> answer =
+        host.spawn(
+            () -> peer.read(Timed.Priority.CLAIM, slow, Unit.UNIT, _ -> "relay", () -> "storage"));
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(answer).isCompletedWithValue(source);
   }
 
   private static Relays start(SimHost host, Cluster cluster) {
