@@ -109,6 +109,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | [SQL's engine](sql-engine.md) | Why a type checker stands in front of H2, H2's wrong answers, and counting its memory |
 | [The SQL port](sql-port.md) | Which port, rights between two fetches, and settings that are refused |
 | [SQL, tried from its manual](sql-tried.md) | A model with two references, two wrong answers, and statements that ended a peer |
+| [Constraints and SQL's batches, tried](constraints-and-sql-tried.md) | Two models, planted mistakes, and two wrong answers that neither model found |
 | [SQL's speed](sql-speed.md) | Batches, folded groups, three missed aims with their limits, and statements that overran their limit |
 | [An entity is a type of its own](entity-type.md) | Why the checker was written anew, what it costs, and the size that it missed |
 | [The entity type, compared](entity-type-compared.md) | A reference written from the manual, and each change from 0.6.0 by kind |

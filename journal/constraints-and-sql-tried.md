@@ -1,0 +1,56 @@
+# Constraints and SQL's batches, tried from the manual
+
+Declared constraints were new, and so were SQL's batched scans, groups, sorts and limits. Only their authors' tests had seen them.
+A model that had not written them built two checks from the manual alone, and read the code only after they had run.
+
+| Find | How |
+| --- | --- |
+| [W313](bugs/W313-a-constraint-dropped-in-other-words.md): retracting a constraint in other words dropped nothing | About 90 transactions written by hand, on odd types, renames and composites |
+| [W314](bugs/W314-rows-told-apart-after-conversion.md): `DISTINCT` beside a float lost rows | 65 queries written after reading the sorting code |
+
+Both are fixed. The random checks found neither: they renamed nothing, dropped bounds without a value, and drew no sets. No leak was found.
+
+## Constraints
+
+`constraints_model.py` keeps a set of facts, and judges each transaction by looking at all of it. The product looks only at what changed, so the two share no method.
+About nine entities share twelve attributes, so that rules meet. Half the transactions try to mend what they would break, since otherwise few declarations are accepted.
+
+A refusal has no place in the log. With several writers it must be the model's verdict on some state between the last one known before the call and a `sync` read after it.
+
+| Part | Transactions in the lane | Wrong |
+| --- | --- | --- |
+| One writer, each tried first by `with` | 400 | 0 |
+| A dry run, and an import that ends in a breach | 120 | 0 |
+| Six writers, with the transactor paused and then killed | About 1,600 | 0 |
+| A clerk and an admin, with a hidden attribute, a hidden region and withheld values | 800 | 0 |
+| The same after a restore | 200 | 0 |
+
+The model was wrong three times:
+
+- It took an id in a refusal for a leak. It was the id that the refused transaction's new entity would have had. That tells a user little, and the `path` serves better.
+- An admin cannot try, by `with`, a constraint on an attribute that ever had a withheld value.
+- An admin who changes a withheld value hears any refusal as `forbidden`, even one about another fact.
+
+The last two are meant, and the manual now says so.
+
+It does not cover lookup refs, upserts, functions, components under a policy, or an attribute so large that its survey takes long. Lists of idents, renames and composites were tried only by hand.
+An empty list, and a minimum above the maximum, are accepted. The attribute can then have no value.
+
+## The new functions
+
+Against Python's `decimal` and `datetime`, with no difference: 800 cases of `round`, 800 each of `days-between`, `plus-days` and `plus-months`, and 196 averages of up to 40 digits.
+Dates past the year 9999, fractions of days and a billion places are refused. A double is rounded as it is written, so 2.675 gives 2.68.
+
+## SQL
+
+`sql_in_batches.py` writes 20,000 claims with payments and tags, changes and deletes some, and withholds 900 facts. It works out each of four roles' histories from its own record, and loads those into PostgreSQL.
+So nothing that Varve reads is trusted, as it would be with an extract.
+
+| Tried | Outcome |
+| --- | --- |
+| 840 random groups, sorts and limits, now, in the past and with history, on two peers | All equal |
+| 135 written queries: correlated groups and limits, windows over groups, sets, NaN, large sums | Three showed W314. The rest were equal or refused, but for one that only PostgreSQL refuses |
+| Counting while two claims swap regions, and cancelling at random | Each count was whole and right, or was 57014 |
+| A token revoked during a statement | The connection ended with no row. The client saw a closed connection, and no 28P01 |
+| A group's rule removed during a statement | It ended 13 s later with the answer under the old rights. The manual promises no more |
+| `\d`, `\dt+` and `\d+`; the tables of rights and transactions for limited roles | Nothing hidden showed |
