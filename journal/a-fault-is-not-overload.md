@@ -36,7 +36,21 @@ The fault run, on five cores of a crowded machine. Each row is one round.
 | The earlier read path, on another day | 28 | |
 | Before | 2,293 | 4,454 of all reads |
 | The first version of this rule | 69, and 11 | None |
-RESULTS
+| This rule | 20, 73 and 47 | None |
+
+What is left are time-outs, in two places: the load's first 15 s, while every JVM compiles, and each peer's first turn to storage, when both relays are gone. In the run that was read, the first ten were on a peer whose relay was not hurt.
+
+In the simulation, 32 threads whose link carries three quarters of their reads are refused at once from the fifteenth second, and four seconds at a third of the pace bring no refusal.
+
+Overload on real processes had only five cores of a crowded machine, four peers with 256 threads each, and 12 million facts. The writer's core was full throughout, which delays reads of own writes. **The aim of 99% within 50 ms was not met, and the best rate was not measured.** Each row is one run.
+
+| The limit | Offered a second | Answered | Within 50 ms | Refusals ended after |
+| --- | --- | --- | --- | --- |
+| The peers' two cores | 20,000 | 8,341 | 69% | 1 s |
+| The relay's core, beside two busy loops | 15,000 | 11,368 | 78%, and 94% from the seventh second | 1 s |
+
+In the second, nearly all that was refused from then on were lists. The old rule had 67% there, but its relay's core was not full, so that is no fair pair.
+With 32 threads for each peer and 2,000 reads a second, fetches waited only about 16 ms. Nothing was refused, and the drivers fell over a second behind. So **a small pool still hides an overload whose calls are quick.**
 
 ## Wrong at first
 
@@ -45,13 +59,14 @@ RESULTS
 - **Only a fetch of the same kind could overtake.** Then 48 claims that waited for storage held every turn, which `RelayOverloadTest` caught. Overtaken calls now count into a median instead.
 - **A long period counted as a short one,** to excuse a pause. On starved cores every period took 2 s, so ten seconds took a minute.
 - **Fetches on full cores were taken to be slow by nature,** at 33 to 52 ms, and the limit rose again. That is no longer believed while a surge makes the peer's timers late. This and the last were mended after the run below, and were not timed by themselves.
+- **Youth ended only after 4,000 answers,** which a starved peer may need minutes for. It now also ends after a minute of crowds.
 
 ## Cold peers on 32 cores
 
 One run was meant to show cold peers, hurt relays and an overload in turn, with 75 peers, 12,000 reads a second and 50 million facts. **It showed only the first, which misses its target,** because the peers' 14 cores never recovered.
 Each driver had 256 threads, where the scenario `cold-peers` has 32 and half the reads. The host took 2.7 cores from the new version, which also logged a trace, and 0.3 from the old. Neither audit finished in the time allowed.
 
-| Thousands answered a second; of those, within 50 ms | 2f0ff918 | 751b4fbe |
+| Thousands answered a second; of those, within 50 ms | 2f0ff918 | This rule, at first |
 | --- | --- | --- |
 | The first 20 s | None | None |
 | From second 30 | 3.4; none | 4.8; none |
@@ -62,9 +77,9 @@ Each driver had 256 threads, where the scenario `cold-peers` has 32 and half the
 
 The old version's cells are of one second, and the new one's of ten. Starting 77 JVMs takes 14 cores about 20 s, as it does for the yardstick, and the driver counts a read that is 28 s late as refused.
 A likely reason for the slow recovery is that a compiler gets one share of a core among its JVM's 256 runnable threads. That was not measured.
-The checks `cold_peers` and `reads_in_trouble` now ask these questions apart.
+The checks `cold_peers` and `reads_in_trouble` now ask these questions apart, and have not been run on 32 cores.
 
 ## What stands in the way
 
 - **The first second of a surge is let in,** and has to be served. So about two seconds' answers are late in any overload, which is a tenth of one that lasts 20 s.
-- **Where the peers' own cores are the limit, the benchmark cannot show 90%.** Its driver spends 50 to 60 µs on each read, and about half of that on one that is refused. A higher rate also wakes the compilers, which took 102 µs of a peer's 268 for each read that was answered.
+- **Where the peers' own cores are the limit, the benchmark will hardly show 90%.** Its driver spent 62 µs for each read that was answered, on the same cores, and has to draw every read that is refused too. A higher rate also wakes the compilers, which took 102 µs of a peer's 268 for each read that was answered.

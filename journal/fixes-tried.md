@@ -155,10 +155,8 @@ None has a number, since none was repeated with a control.
 Seen:
 
 - One record ran on the new read path, at 3bf0d311 (`--seed 7201 --faults readers`, 355,392 calls). Its checker reported no loss or wrong answer. It reported two calls that were overdue, by 0.4 and 0.9 s, while their peer was starved of cores, so the run failed. A time limit ended it before it had tried its planted errors.
-- [C161](bugs/C161-reads-while-relays-fail.md) is worse. Side by side on five busy cores each, `bin/faults run --spare-storage --rounds 1 --writes 280 --reads 400` failed 28 reads at 35644b19 and 2,402 on the new path, mostly as `overloaded`. Bearing a crowd for 3 s in place of 1 failed 2,267, and broke `PeerOverloadTest`, so that is no fix.
 - A transactor that starts before storage gives up its warm file, which cost two minutes [at full size](where-the-time-goes.md#what-went-wrong).
 - `SmallHeapTest` ran out of heap twice on very busy cores. Two uncounted copies have gone since, but the cause is not proved.
-- On two cores, 452 threads were blocked at `TimerThread`'s monitor, which nobody held. That may be the cause of C24's hangs.
 - A peer stayed off its own relay for 30 s after every node was killed: see [the record](record-6ee13088.md).
 - A Java application printed nothing for 20 s after a pause through a change of the log group, in one run of three.
 - On very busy cores, a peer exited beside a transaction that changed 989,000 entities. Its log was not kept. None exited in three more runs, where a heap reached 308 of 416 MiB.

@@ -121,6 +121,10 @@ A relay's links share carriers with the embedded peers' reads, so peers that rea
 
 The newest run, with 31 failed reads, is in [the admitted failures](../admitted-reads.md#failing-and-cold-relays).
 
+## Refusals after a fault
+
+The short path's rule of overload failed over 2,000 reads in one round. [Its successor](../a-fault-is-not-overload.md) refuses none there, and 20 to 73 time out.
+
 ## Cost
 
 A hedge makes one more call, at the same time as its read. A patient peer whose relay is over 2 s behind a read now leaves it sooner, perhaps for storage.

@@ -33,7 +33,10 @@ These ran on two cores of a busy machine.
 
 Eleven JVMs and 1,000 writes and reads a second need several times these cores, and a third of the time went to compilers. The transactors' connections pass through virtual threads of the clients' process, where thousands were runnable, so as the test stands both transactors are in effect cut off from storage. The harness was left as it is.
 
-[A later run](../admitted-reads.md#two-cores) found hung calls queued at the lock of the timers. [That lock is gone](../one-rule-for-a-slow-source.md#hung-calls), but the test has not been run to its end since.
+[A later run](../admitted-reads.md#two-cores) found hung calls queued at the lock of the timers. [That lock is gone](../one-rule-for-a-slow-source.md#hung-calls), and in one run since, on two cores that other work shared, no call hung. It still failed: 30,281 reads at a known basis, and a trial in which one peer took 10 s for a read and a write.
+Of about 120,000 reads, 66,000 were answered and 37,000 [refused as overload](../a-fault-is-not-overload.md). That is a want of cores, as far as its counts show. It was not profiled.
+
+The two overdue calls of the record with seed 7201 were not traced, since that record was not kept.
 
 ## Cost
 
