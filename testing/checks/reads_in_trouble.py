@@ -53,7 +53,9 @@ verdicts = {}
 for name in FAULTS:
     lost, hurt_ms = failed(stage[name], stage[f"after {name}"]), p99(stage[name])
     verdicts[f"A relay {name}: {lost} failed, p99 {hurt_ms:.1f} ms"] = not lost and hurt_ms <= 2 * usual_ms
-verdicts[f"Overload of {flood / best:.1f} times: {share:.0%} of the best rate, {best:.0f}"] = share >= 0.9 and flood > 2 * best
+verdicts[f"Overload of {flood / best:.1f} times: {share:.0%} of the best rate, {best:.0f}"] = (
+    share >= 0.9 and flood > 2 * best
+)
 verdicts[f"Answers within 50 ms: {prompt:.1%}, after {first:.0%} in the first 3 s"] = prompt >= 0.99
 normal = not failed(later) and p99(later) <= 2 * usual_ms
 verdicts[f"From 2 s after: {failed(later)} failed, p99 {p99(later):.1f} ms"] = normal
