@@ -40,6 +40,8 @@ They cost a peer about 5 µs for each KB that they save. That may be even where 
 An entry's time counts from its entity's first in the layer. Most then take one byte, and components of one kind look alike. The walker reads one more number for an entity and a shorter one for each value.
 A layer is also 12% smaller in a peer's cache, and in the replies for closed claims, which are not compressed.
 
+Unpacking a claim and reading all its values took 96, 95 and 90 µs, against 104, 93 and 95 side by side.
+
 A relay keeps a plain copy of a compressed layer's first member, which it does not send. So its own memory for a claim is about the same as before.
 
 | Layers are compressed from | Bytes | Claims of up to 400 datoms: bytes, and µs to unpack in two runs |
@@ -53,5 +55,6 @@ A read of the past gets whole layers, so up to twice what it needs. Closing a la
 
 ## What is left
 
-By arithmetic a read at full size is now about 6.7 KB, or 90 MB/s from each of six relays. That was not run. About 0.7 KB of it is histories, whose rows are sent plain, and 0.4 closed claims.
+By arithmetic a read at full size is now about 6.7 KB, or 90 MB/s from each of six relays. That was not run, and [the scaled store](long-lists.md#in-all) does not confirm it: there it was 3.2, 3.7 and 3.0 KB against 3.4, 3.8 and 3.5.
+Its two reading peers hold a far larger share of the open claims, and each run meets other busy ones. Of the 6.7, about 0.7 KB is histories, whose rows are sent plain, and 0.4 closed claims.
 The next step that costs peers nothing is more relays with fewer cores each. After that come the streams, for a cluster whose links are scarcer than its peers' cores.

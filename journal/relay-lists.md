@@ -19,7 +19,7 @@ Shares are of one relay's processor time, from async-profiler, under `bin/bench 
 The ring of stamps held what the relay had followed or been asked for. A claim's transactions mostly came before the relay started, so a first history decoded a block of the runs for each, and so did a date.
 
 It now holds the latest 16 million with none left out, in pages of 4,096. A warm relay fills it backwards from the runs, on a quarter of a core. A date is then a binary search.
-That covers all of a store of 350 million facts. **At 5 billion it covers about the life of an average open claim,** and older stamps cost what they did.
+That covers all of a store of 350 million facts. **At 5 billion it covers about the life of an average open claim,** and older stamps cost what they did. [It later came to hold them all](long-lists.md#every-stamp).
 
 ## Rows or layers
 

@@ -5,7 +5,7 @@ import dev.varve.model.ByteWriter;
 import java.nio.ByteBuffer;
 
 /**
- * The stamps of consecutive transactions, in about nine bytes each. A full page lies outside the
+ * The stamps of consecutive transactions, in about eight bytes each. A full page lies outside the
  * heap. One thread at a time adds, and any may read what has been added.
  *
  * <pre>
