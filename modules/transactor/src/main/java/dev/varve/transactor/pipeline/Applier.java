@@ -50,10 +50,14 @@ public final class Applier implements AutoCloseable {
   /** What the serial stage takes in one piece. */
   sealed interface Work permits Attempt, ImportSession.Slice {}
 
-  /** What came of an attempt's turn, unless that was a refusal. */
+  /** What came of an attempt's turn. */
   private sealed interface Turn {}
 
   private record Passed(TxRules.Outcome outcome) implements Turn {}
+
+  private record FoundSaved(long t) implements Turn {}
+
+  private record Refused(VarveException why) implements Turn {}
 
   private record SentBack(CompletableFuture<Unit> ready) implements Turn {}
 
@@ -350,46 +354,44 @@ public final class Applier implements AutoCloseable {
   private void take(Attempt attempt, Group group) {
     refuseIfAbandoned(attempt);
     CompletableFuture<TxResult> reply = attempt.reply;
-    Turn turn = null;
-    try {
-      if (attempt.saved != Ids.NONE) {
-        throw new KeyIsSaved(Ids.t(attempt.saved));
+    switch (attempt.saved == Ids.NONE ? turn(attempt, group.end) : new FoundSaved(Ids.t(attempt.saved))) {
+      case SentBack(CompletableFuture<Unit> ready) -> {
+        ready.thenRun(() -> {
+          attempt.preparedNs = OptionalLong.of(host.nowNs());
+          offer(attempt);
+        });
+        return;
       }
-      turn = turn(attempt, group.end);
-    } catch (KeyIsSaved e) {
-      group.onConfirm.add(_ -> retries.repeat(attempt, e.t()));
-    } catch (RuntimeException | StackOverflowError e) {
-      VarveException refusal = refusal(attempt, e);
-      group.onConfirm.add(
-          _ -> once(binding(attempt, refusal), () -> reply.completeExceptionally(refusal), reply));
-    }
-    if (turn instanceof SentBack(CompletableFuture<Unit> ready)) {
-      ready.thenRun(() -> {
-        attempt.preparedNs = OptionalLong.of(host.nowNs());
-        offer(attempt);
-      });
-      return;
-    }
-    if (turn instanceof Passed(TxRules.Outcome outcome)) {
-      append(outcome, group);
-      group.onCommit.add(() -> reply.complete(outcome.result()));
+      case FoundSaved(long t) -> group.onConfirm.add(_ -> retries.repeat(attempt, t));
+      case Refused(VarveException why) -> group.onConfirm.add(
+          _ -> once(binding(attempt, why), () -> reply.completeExceptionally(why), reply));
+      case Passed(TxRules.Outcome outcome) -> {
+        append(outcome, group);
+        group.onCommit.add(() -> reply.complete(outcome.result()));
+      }
     }
     missed.end(attempt);
     attempt.judgedNs = OptionalLong.of(host.nowNs());
   }
 
   private Turn turn(Attempt attempt, Position after) {
-    while (true) {
-      Optional<TxRules.Outcome> outcome = judge(attempt, after);
-      if (outcome.isPresent()) {
-        return new Passed(outcome.get());
+    try {
+      while (true) {
+        Optional<TxRules.Outcome> outcome = judge(attempt, after);
+        if (outcome.isPresent()) {
+          return new Passed(outcome.get());
+        }
+        // Its preparation must see all that came before it.
+        buffer.flush();
+        CompletableFuture<Unit> ready = missed.sendBack(attempt, after);
+        if (!missed.waitBriefly(attempt, ready)) {
+          return new SentBack(ready);
+        }
       }
-      // Its preparation must see all that came before it.
-      buffer.flush();
-      CompletableFuture<Unit> ready = missed.sendBack(attempt, after);
-      if (!missed.waitBriefly(attempt, ready)) {
-        return new SentBack(ready);
-      }
+    } catch (KeyIsSaved e) {
+      return new FoundSaved(e.t());
+    } catch (RuntimeException | StackOverflowError e) {
+      return new Refused(refusal(attempt, e));
     }
   }
 
@@ -437,31 +439,26 @@ public final class Applier implements AutoCloseable {
       Attempt attempt, ImportSession.Slice slice, Group group) {
     if (slice.isStopped()) {
       slice.refuse(ImportSession.startAgain());
-      return null;
-    }
-    if (attempt.saved != Ids.NONE && attempt.refusal == null) {
+    } else if (attempt.saved != Ids.NONE && attempt.refusal == null) {
       slice.call.foundSaved(Ids.t(attempt.saved));
-      return null;
-    }
-    Turn turn;
-    try {
-      turn = turn(attempt, group.end);
-    } catch (RuntimeException | StackOverflowError e) {
-      // A key that was saved just now is compared in the next session.
-      VarveException refusal =
-          e instanceof KeyIsSaved ? ImportSession.startAgain() : refusal(attempt, e);
-      slice.call.binding = () -> binding(attempt, refusal);
-      slice.refuse(refusal);
-      return null;
-    }
-    return switch (turn) {
-      case SentBack(CompletableFuture<Unit> ready) -> ready;
-      case Passed(TxRules.Outcome outcome) -> {
-        append(outcome, group);
-        slice.call.applied(outcome.frame());
-        yield null;
+    } else {
+      switch (turn(attempt, group.end)) {
+        case SentBack(CompletableFuture<Unit> ready) -> {
+          return ready;
+        }
+        // A key that was saved just now is compared in the next session.
+        case FoundSaved _ -> slice.refuse(ImportSession.startAgain());
+        case Refused(VarveException why) -> {
+          slice.call.binding = () -> binding(attempt, why);
+          slice.refuse(why);
+        }
+        case Passed(TxRules.Outcome outcome) -> {
+          append(outcome, group);
+          slice.call.applied(outcome.frame());
+        }
       }
-    };
+    }
+    return null;
   }
 
   private void prefetch(List<Attempt> attempts) {
