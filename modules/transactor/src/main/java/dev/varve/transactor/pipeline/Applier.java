@@ -354,7 +354,9 @@ public final class Applier implements AutoCloseable {
   private void take(Attempt attempt, Group group) {
     refuseIfAbandoned(attempt);
     CompletableFuture<TxResult> reply = attempt.reply;
-    switch (attempt.saved == Ids.NONE ? turn(attempt, group.end) : new FoundSaved(Ids.t(attempt.saved))) {
+    switch (attempt.saved == Ids.NONE
+        ? turn(attempt, group.end)
+        : new FoundSaved(Ids.t(attempt.saved))) {
       case SentBack(CompletableFuture<Unit> ready) -> {
         ready.thenRun(() -> {
           attempt.preparedNs = OptionalLong.of(host.nowNs());
@@ -363,8 +365,9 @@ public final class Applier implements AutoCloseable {
         return;
       }
       case FoundSaved(long t) -> group.onConfirm.add(_ -> retries.repeat(attempt, t));
-      case Refused(VarveException why) -> group.onConfirm.add(
-          _ -> once(binding(attempt, why), () -> reply.completeExceptionally(why), reply));
+      case Refused(VarveException why) ->
+          group.onConfirm.add(
+              _ -> once(binding(attempt, why), () -> reply.completeExceptionally(why), reply));
       case Passed(TxRules.Outcome outcome) -> {
         append(outcome, group);
         group.onCommit.add(() -> reply.complete(outcome.result()));
