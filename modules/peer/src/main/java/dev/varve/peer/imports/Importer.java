@@ -57,12 +57,7 @@ public final class Importer {
   private static final int CALL_BYTES = 256 << 10;
   private static final int CALL_TRANSACTIONS = 4096;
   private static final int SMALL_CALL_TRANSACTIONS = 16;
-  private static final long WINDOW_BYTES =
-      Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 32);
-
-  /** After the writer was full, the window gets back a byte for so many that are saved. */
-  private static final int REGROWTH = 64;
-
+  private static final long WINDOW_BYTES = 8 << 20;
   private static final int WINDOW_CALLS = 128;
   private static final Duration CALL_LIMIT = Duration.ofSeconds(20);
   private static final Duration PROMPT = CALL_LIMIT.dividedBy(5);
@@ -98,8 +93,6 @@ public final class Importer {
 
   /** Starts at one call, so that little is sent to a standby or to a transactor that is full. */
   private long windowBytes;
-
-  private long mostWindowBytes = WINDOW_BYTES;
 
   Importer(Host host, Cluster cluster, String name, Consumer<Import.Progress> listener) {
     this.host = host;
@@ -395,8 +388,7 @@ public final class Importer {
     if (callTransactions < CALL_TRANSACTIONS) {
       callTransactions = Math.min(CALL_TRANSACTIONS, 2 * callTransactions);
     } else {
-      mostWindowBytes = Math.min(WINDOW_BYTES, mostWindowBytes + answered.bytes() / REGROWTH);
-      windowBytes = Math.min(mostWindowBytes, windowBytes + 2 * answered.bytes());
+      windowBytes = Math.min(WINDOW_BYTES, windowBytes + 2 * answered.bytes());
     }
   }
 
@@ -446,9 +438,6 @@ public final class Importer {
   private void startAgain(int saved, VarveException cause) {
     checkPatience(progressNs, cause);
     LoggerFactory.getLogger(Importer.class).debug("Starting again: {}", cause.getMessage());
-    if (cause.code() == ErrorCode.OVERLOADED) {
-      mostWindowBytes /= 2;
-    }
     int failed = inFlight.element().entries().size();
     if (failed > 0) {
       callTransactions = Math.clamp(failed / 4, 1, SMALL_CALL_TRANSACTIONS);

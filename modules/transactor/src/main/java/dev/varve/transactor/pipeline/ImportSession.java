@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +33,6 @@ import org.jspecify.annotations.Nullable;
  * ahead of the serial stage, to hide storage: it fetches, or drafts what needs no fetch. A draft is
  * spoilt by any transaction in between that touches the same family, so the second runs just ahead,
  * and rehearses whatever has no draft that stands.
- *
- * <p>Drafting is most of the work, and has threads of its own, one for each core. The short tasks
- * that the serial stage waits for would otherwise queue behind it.
  */
 final class ImportSession {
   /** What has become of one call. The serial stage owns it. */
@@ -139,13 +137,7 @@ final class ImportSession {
 
   private static final int SLICE_ATTEMPTS = 64;
   private static final int SLICE_BYTES = 56 << 10;
-
-  /**
-   * A quarter of a second at the highest rate, which hides all but the slowest reads of storage.
-   */
-  private static final int DRAFTED_AHEAD = 256;
-
-  /** With more, the serial stage judges more again. See journal/import-window.md. */
+  private static final int FETCHED_AHEAD = 96;
   private static final int REHEARSED_AHEAD = 6;
 
   /** An importer has no more calls in flight. */
@@ -166,7 +158,6 @@ final class ImportSession {
 
   // Guarded by this.
   private final List<CompletableFuture<Unit>> lastJudged = new ArrayList<>();
-  private final List<CompletableFuture<Unit>> lastDrafted = new ArrayList<>();
   private CompletableFuture<?> lastOffered = Unit.done();
   private final Map<Long, CompletableFuture<TxProtocol.Loaded>> replies = new HashMap<>();
   private long calls;
@@ -267,41 +258,33 @@ final class ImportSession {
   }
 
   private void start(Slice slice) {
-    CompletableFuture<?> laneIsFree = back(lastDrafted, host.cores());
-    CompletableFuture<?> mayRehearse = back(lastJudged, REHEARSED_AHEAD);
-    CompletableFuture<List<Attempt>> drafted =
-        back(lastJudged, DRAFTED_AHEAD)
-            .thenCompose(_ -> laneIsFree)
-            .thenCompose(_ -> host.spawnHeavy("draft", () -> draft(slice)));
+    CompletableFuture<Unit> mayRehearse = judged(REHEARSED_AHEAD);
     CompletableFuture<Unit> prepared =
-        drafted
-            .thenCompose(cold -> step(slice, () -> fetch(slice, cold)))
+        judged(FETCHED_AHEAD)
+            .thenCompose(_ -> step(slice, this::fetch))
             .thenCompose(_ -> mayRehearse)
-            .thenCompose(_ -> step(slice, () -> rehearse(slice)))
+            .thenCompose(_ -> step(slice, this::rehearse))
             .exceptionally(failure -> {
               slice.attempts.forEach(attempt -> attempt.refusal = VarveException.from(failure));
               return Unit.UNIT;
             });
     lastOffered = lastOffered.runAfterBoth(prepared, () -> applier.offer(slice));
-    lastDrafted.add(drafted.handle((_, _) -> Unit.UNIT));
     lastJudged.add(slice.judged);
-    if (lastJudged.size() > DRAFTED_AHEAD) {
-      lastDrafted.removeFirst();
+    if (lastJudged.size() > FETCHED_AHEAD) {
       lastJudged.removeFirst();
     }
   }
 
-  /** Completes when the slice so many places back has got through a stage. */
-  private static CompletableFuture<Unit> back(List<CompletableFuture<Unit>> stage, int places) {
-    return stage.size() < places ? Unit.done() : stage.get(stage.size() - places);
+  /** Completes when the slice so many places back has been through the serial stage. */
+  private CompletableFuture<Unit> judged(int back) {
+    return lastJudged.size() < back ? Unit.done() : lastJudged.get(lastJudged.size() - back);
   }
 
-  private CompletableFuture<Unit> step(Slice slice, Runnable step) {
-    return stopped ? Unit.done() : preparation.spawn(slice.bytes, step);
+  private CompletableFuture<Unit> step(Slice slice, Consumer<Slice> step) {
+    return stopped ? Unit.done() : preparation.spawn(slice.bytes, () -> step.accept(slice));
   }
 
-  /** Returns the attempts that need storage. */
-  private List<Attempt> draft(Slice slice) {
+  private void fetch(Slice slice) {
     for (long startNs = host.nowNs(); !stopped && !hasRoom.getAsBoolean(); ) {
       if (host.nowNs() - startNs > ROOM_PATIENCE.toNanos()) {
         throw Admission.indexingIsBehind();
@@ -311,11 +294,9 @@ final class ImportSession {
     }
     List<Attempt> cold = preparation.draft(slice.attempts);
     slice.pass(Step.DRAFT);
-    return cold;
-  }
-
-  private void fetch(Slice slice, List<Attempt> cold) {
-    preparation.fetch(cold);
+    if (!cold.isEmpty()) {
+      preparation.fetch(cold);
+    }
     retries.check(slice.attempts);
     slice.pass(Step.STORAGE);
   }
