@@ -32,6 +32,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | [The commit path](commit-path.md) | The collector's pauses, thread hops, and what a commit's tail is made of |
 | [The slowest commits](commit-tail.md) | Waits for a core and not for the disk, one append in flight, and what limits the highest rate |
 | [Why an import slows](import-rate.md) | Hints that were dear to evict, flushes that are not compressed, and why there are no slabs |
+| [What caps an import](import-window.md) | The serial stage's appends, and a wider window that paid only in slow motion |
 | [Stops of commits](commit-stops.md) | One large array that stopped the whole writer, and log members that deleted together |
 | [Admitted faults in storage](admitted-storage.md) | What became of each |
 | [Admitted faults in writes](admitted-in-writes.md) | What became of each, and why a lost segment of refused keys has no fix |

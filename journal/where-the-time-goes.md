@@ -177,7 +177,7 @@ Its eight cores would need 31 minutes at the cheapest that a transaction was, 66
 That cost rose by half from minute 13, when the cache of current values had filled its 4 GB and began to evict and load. The worst minutes, at 23,000 tx/s, were those in which the host took over a core.
 The serial stage was a third busy, and was parked for over 10 ms only 7% of the time, so it did not stall on storage. Old collections took half a core, and no allocation stalled.
 
-The likely cap is the pipeline's width: six slices are rehearsed at once, and about 4.3 threads were running or ready. That was not tested. [The rate of an import](import-rate.md) has what has been changed since.
+The likely cap is the pipeline's width: six slices are rehearsed at once, and about 4.3 threads were running or ready. [A later test](import-window.md) did not bear that out. [The rate of an import](import-rate.md) has what has been changed since.
 
 ## What went wrong
 
