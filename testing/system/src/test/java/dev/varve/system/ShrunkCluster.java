@@ -97,7 +97,6 @@ final class ShrunkCluster {
         new PeerConfig(db(), runs(), feed(), Duration.ofSeconds(60)));
   }
 
-  /** It saves its current values every few transactions, and warms up from that file. */
   private SegmentConfig segments() {
     SegmentConfig config = SegmentConfig.defaults();
     config = Parts.with(config, "directoryCacheBytes", (long) size(1024, 1 << 20));
@@ -105,6 +104,7 @@ final class ShrunkCluster {
     return Parts.with(config, "replyBytes", size(256, 1 << 20));
   }
 
+  /** It saves its current values every few transactions, and warms up from that file. */
   private TransactorConfig transactor() {
     TransactorConfig usual = TransactorConfig.defaults();
     return new TransactorConfig(

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.db.history.History;
 import dev.varve.index.run.format.PackedDatoms;
+import dev.varve.model.ByteReader;
+import dev.varve.model.ByteWriter;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -126,6 +129,7 @@ class FamilyStoreTest {
                 assertThat(valueAt(history, entity(family, t), t)).isEqualTo(text(family, t));
                 reads++;
               }
+              assertSavedWhole(store, family);
             }
             return reads;
           };
@@ -142,6 +146,24 @@ class FamilyStoreTest {
       for (Future<Long> reads : readers) {
         assertThat(reads.get()).isPositive();
       }
+    }
+  }
+
+  /** This is how a family gets into the saved cache, and to another relay. */
+  private static void assertSavedWhole(FamilyStore store, long family) {
+    ByteWriter out = new ByteWriter();
+    FamilyHeader header = store.write(family, out);
+    if (header != null) {
+      byte[] saved = FamilyRecord.read(new ByteReader(out.toArray())).layers();
+      ByteWriter layers = new ByteWriter();
+      for (int i = 0; i < header.parts().size(); i++) {
+        int start = header.start(i);
+        layers.writeRaw(
+            Arrays.copyOfRange(saved, start, start + header.parts().get(i).packedBytes()));
+      }
+      long t = header.lastT();
+      assertThat(valueAt(History.unpack(layers.toArray()), entity(family, t), t))
+          .isEqualTo(text(family, t));
     }
   }
 
