@@ -195,6 +195,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | [Dividing the large packages](packages.md) | How the classes were moved, and their old names |
 | [Running the tests in lanes](test-lanes.md) | Why CI idled, the build folders, and each lane's time |
 | [Three checks that had been loosened](loosened-checks.md) | Reads by date, the plant that never syncs, repeated conflicts, and reads that fail between faults |
+| [The changed tests, read](changed-tests-read.md) | Whether each test that changed after 0.6.0 is as strict, and new seeds |
 | [Failures that nobody has explained](unexplained-failures.md) | Rare sightings with no proved cause |
 | [Bugs](bugs/) | One file for each bug: who found it, its cause, its fix and its test |
 | [Rights, tried](rights-tried.md) | What an independent try of rights and sign-in found |
