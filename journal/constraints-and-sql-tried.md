@@ -25,9 +25,19 @@ A refusal has no place in the log. With several writers it must be the model's v
 | A clerk and an admin, with a hidden attribute, a hidden region and withheld values | 800 | 0 |
 | The same after a restore | 200 | 0 |
 
-The model was wrong three times:
+Seed 2, with about 7,400 transactions, gave the model's verdicts too.
 
-- It took an id in a refusal for a leak. It was the id that the refused transaction's new entity would have had. That tells a user little, and the `path` serves better.
+Two mistakes were then planted in the product, in one build. Each showed in its own part, and the parts that neither touches passed.
+
+| Planted | Caught by |
+| --- | --- |
+| A declaration ignores what committed between its survey and its turn | The six writers: a state that breaks a rule |
+| A needed value counts even if the sender cannot see it | The policy: 6 of 800 transactions, and 10 of 200 after the restore |
+
+The model was wrong four times:
+
+- It took a bound of 2^53 in a refusal for a hidden value, which equalled it. Everybody sees the schema.
+- It took an id in another for a leak. It was the id that the refused transaction's new entity would have had. That tells a user little, and the `path` serves better.
 - An admin cannot try, by `with`, a constraint on an attribute that ever had a withheld value.
 - An admin who changes a withheld value hears any refusal as `forbidden`, even one about another fact.
 
@@ -48,7 +58,7 @@ So nothing that Varve reads is trusted, as it would be with an extract.
 
 | Tried | Outcome |
 | --- | --- |
-| 840 random groups, sorts and limits, now, in the past and with history, on two peers | All equal |
+| 1,440 random groups, sorts and limits, now, in the past and with history, on two peers | All equal |
 | 135 written queries: correlated groups and limits, windows over groups, sets, NaN, large sums | Three showed W314. The rest were equal or refused, but for one that only PostgreSQL refuses |
 | Counting while two claims swap regions, and cancelling at random | Each count was whole and right, or was 57014 |
 | A token revoked during a statement | The connection ended with no row. The client saw a closed connection, and no 28P01 |

@@ -55,7 +55,7 @@ class Call:
 
     def shows_hidden(self, state: State) -> bool:
         """Whether a refusal to a clerk has a secret or a stored id that is in neither the request nor a fact they see."""
-        known = str([self.ops, [fact for fact in state.facts if state.clerk_sees(fact)]])
+        known = str([self.ops, state.declared(model.MIN, model.MAX), [*filter(state.clerk_sees, state.facts)]])
         words = re.findall(r"hush-\d|\d{7,}", json.dumps(self.reply.body))
         return any(word in str(state.facts) and word not in known for word in words)
 
