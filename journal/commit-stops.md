@@ -96,3 +96,16 @@ No safepoint of any node took over 101 ms. So no process stood still, and the lo
 
 Three causes that are faults were found by other means, and fixed: [a large write on a slow link](bugs/C261-large-write-deposes-writers.md), [functions under a policy](bugs/C267-function-under-a-policy-holds-writes.md), and the rest of C177.
 None of them was in the loads that first showed C159, so **it stays open.** The stops under faults were not traced.
+
+## Requests that wait in the writer's socket
+
+A whole cluster ran 500 tx/s on four cores of a machine at a load average of 110 to 220. With no fault, a peer twice waited its whole 5 s. In the second of those stops, the writer's slowest request took 0.7 s.
+
+In another run a stop was caught. **585 KB, about 700 requests, lay unread in the writer's socket.** A thread dump some seconds later had one of its network threads preparing a request.
+
+A network thread prepares a request itself while under 32 KiB are unanswered, and that count leaves out the socket. If the thread is slower than its sender, the count stays low. So the work is never spread, nothing is refused,
+and the writer logs nothing. That would also explain [the failover of 2.4 s](commit-tail.md#failover). It is read from the code and one sample, and is **not proved**.
+The next step is to hand requests to the pool for a while after one was slow to prepare. **C159 stays open.**
+
+In the first run the writer was killed four times. Writes were back after 0.7 and 0.8 s for two of them, and the other two fell within longer stops. With both transactors killed for a second, each was warm from its own file 1.5 s after
+it had opened the database, and the full rate was back after 14.2 s. That store had 3 million facts.
