@@ -12,5 +12,5 @@ pg() { (cd "$pg_folder" && "${pg_user[@]}" "${PG_BIN:-/usr/lib/postgresql/15/bin
 
 trap 'pg pg_ctl stop; rm -r "$pg_folder"' EXIT
 pg initdb --auth trust --username varve --encoding UTF8
-pg pg_ctl start --log log --options "-h 127.0.0.1 -p ${PGPORT:-15432} -k $pg_folder -c wal_recycle=off"
+pg pg_ctl start --log log --options "-h 127.0.0.1 -p ${PGPORT:-15432} -k $pg_folder -c wal_recycle=off -c log_parameter_max_length=0"
 export VARVE_KEYS="jdbc:postgresql://127.0.0.1:${PGPORT:-15432}/postgres?user=varve"

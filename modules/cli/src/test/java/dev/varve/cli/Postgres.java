@@ -49,6 +49,7 @@ final class Postgres implements AutoCloseable {
         listen_addresses = '127.0.0.1'
         unix_socket_directories = ''
         wal_recycle = off
+        log_parameter_max_length = 0
         synchronous_commit = off
         wal_writer_delay = 10s
         default_transaction_isolation = 'repeatable read'

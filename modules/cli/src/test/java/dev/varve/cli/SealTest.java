@@ -52,6 +52,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Holds docs/guide/personal-data.md to a cluster and a PostgreSQL. */
 class SealTest {
@@ -131,6 +134,18 @@ class SealTest {
     }
     assertThat(erasures.sweep()).isEqualTo(1);
     assertThat(filesWith(key)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log_parameter_max_length", "log_parameter_max_length_on_error"})
+  void aServerThatWouldLogKeysIsRefused(String setting) throws Exception {
+    stores.postgres.admin("ALTER ROLE varve SET " + setting + " = -1");
+    try {
+      fails(ErrorCode.INVALID, setting + " = 0", () -> erasures.init(Duration.ZERO));
+      fails(ErrorCode.INVALID, setting + " = 0", erasures::sweep);
+    } finally {
+      stores.postgres.admin("ALTER ROLE varve RESET " + setting);
+    }
   }
 
   @Test
@@ -343,6 +358,19 @@ class SealTest {
     assertThat(Stream.of(erased, held, reprieved, lost, lostAndErased).map(stores::name))
         .hasToString("[[erased], Bo, Cy, [unavailable], [erased]]");
     assertThat(filesWith(key)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "S110: a reader asks only the key store whether a subject is erased",
+      withExceptions = AssertionError.class)
+  void aRestoredKeyStoreRevivesNothingBeforeItsSweep() throws Exception {
+    UUID person = stores.addParty("Ann");
+    stores.postgres.backUp();
+    erasures.erase(person, "R-1", "u");
+    erasures.sweep();
+    stores.postgres.restore();
+    assertThat(stores.name(person)).isEqualTo(new Erased());
   }
 
   @Test

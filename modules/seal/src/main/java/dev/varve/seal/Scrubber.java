@@ -17,10 +17,12 @@ final class Scrubber {
   private static final String GONE =
       " AND age(xmin) > ALL (SELECT age(relfrozenxid) FROM pg_class WHERE oid IN (?::regclass, ?::regclass))";
 
+  /** A statement that the server logs, as for being slow, may have a key among its parameters. */
   private static final String WRONG_SETTINGS =
       """
       SELECT name || ' = ' || wanted
-      FROM (VALUES ('fsync', 'on'), ('wal_recycle', 'off'), ('wal_keep_size', '0')) v (name, wanted)
+      FROM (VALUES ('fsync', 'on'), ('wal_recycle', 'off'), ('wal_keep_size', '0'),
+        ('log_parameter_max_length', '0'), ('log_parameter_max_length_on_error', '0')) v (name, wanted)
       WHERE current_setting(name) <> wanted\
       """;
 
