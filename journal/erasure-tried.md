@@ -20,7 +20,7 @@ It used the unpacked archive, a cluster of ten processes, PostgreSQL 15 with the
 | Pools | One connection, no autocommit, serializable, another schema | All worked. A read-only pool gets PostgreSQL's refusal |
 | Texts | Empty, NUL, emoji, the edges of the padding, 2 MB | All came back. Half of a surrogate pair is refused |
 
-The kills fell at random moments, not at each step, and only 3 sweeps of a first run ended between them. That run was lost, since its audit began before the cluster was back.
+The kills fell at random moments, not at each step, and no sweep ended between them. The audit followed a last sweep. An earlier run gave no verdict, since its audit began before the cluster was back.
 
 ## What did not
 
