@@ -68,3 +68,8 @@ The five deleted cases of `PagesTest` tried a shared file: emptied, in a full fo
 | P189 | Stale. Its 150 ms, 2 s after delays and 2.5 s if idle are no longer stated. It now gives the manual's rules for a silent relay and one that is behind |
 | P188, P197 | A relay that fills its cache makes no call late, and refuses none. Both now say so |
 | P261 | It was about the shared file, and is withdrawn |
+
+## New seeds
+
+At 9b1aa3ae, seeds 30001 to 31500, and 32001 to 32400 with `--zones`, broke no invariant. None ran with `--growth`.
+The import's wider window was taken back after that commit, so these seeds did not run that change.
