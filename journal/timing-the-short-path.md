@@ -53,7 +53,7 @@ The second column is bacecfdf with the peer's changes from 261beed8 to 4490302f.
 
 ## Together, beside 0.6.0
 
-This machine was quicker than the other two, for both versions. The manual still has the figures of the second step.
+This machine was quicker than the other two, for both versions.
 
 | | 0.6.0 | 052a0357 |
 | --- | --- | --- |
@@ -70,6 +70,34 @@ This machine was quicker than the other two, for both versions. The manual still
 | A relay's | 281, 248, 289 | 209, 195, 226 |
 
 In each run of 052a0357, the p99 of 2 s windows about doubled at second 34.
+
+## The release, beside 0.6.0
+
+The manual has these figures. cf5bf4b6 adds denser layers, the relay's stamps, the new rule of overload and [the peer's smaller units](second-34.md). The driver's drawing and checking are unchanged.
+
+| | 0.6.0 | cf5bf4b6 |
+| --- | --- | --- |
+| Whole claim, median, ms | 1.18, 0.81, 1.16 | 0.64, 0.64, 0.63 |
+| **p99** | **16.5, 6.7, 27.4** | **4.3, 4.1, 4.7** |
+| p99.9 | 56, 19, 78 | 10.3, 9.9, 12.6 |
+| p99 of seconds 34 and 35 | 14.9, 8.1, 26.5 | 6.3, 4.5, 10.4 |
+| p99 of the last two seconds | 25.9, 12.7, 42.5 | 8.8, 7.5, 10.7 |
+| Own write, p99 | 21.1, 9.3, 45.3 | 5.8, 5.4, 6.3 |
+| Datalog, p99 | 18.9, 8.1, 26.6 | 6.3, 5.3, 7.3 |
+| History, p99 | 20.1, 8.4, 29.1 | 6.1, 4.9, 7.4 |
+| Commit, median | 6.6, 2.4, 4.4 | 2.4, 2.4, 2.5 |
+| Commit, p99 | 35.3, 10.4, 174 | 8.6, 9.3, 8.4 |
+| A peer's µs for a read | 718, 548, 735 | 440, 425, 408 |
+| Of that, in the call | 343, 287, 353 | 243, 241, 234 |
+| Of that, compiling | 326, 219, 330 | 167, 154, 145 |
+| A relay's | 298, 249, 317 | 215, 205, 238 |
+| KB a read | 4.2, 4.1, 4.3 | 3.7, 3.6, 3.7 |
+| A peer's resident memory, MiB | 547, 549, 547 | 436, 440, 442 |
+| First answer with all starting at once, median s | 27, 21, 25 | 17, 17, 19 |
+| Cores that the host took | 1.5, 0.0, 0.3 | 0.0, 0.1, 0.0 |
+
+**The p99 is under 5 ms in all three runs, with little slack, and 3 ms is missed.** The host disturbed the first and third runs of 0.6.0, so the second pair is the fair one. There a peer takes 0.78 of the time, against a target of half, and a relay 0.82, against 0.6.
+These waits and a peer's time are level with those of 052a0357 above, on another machine. So the later changes show no gain in them. The last two seconds are the worst of each run, for a cause that is not traced.
 
 ## What stands in the way
 
