@@ -53,3 +53,17 @@ a one-row query for as long as a load lasts.
 - Sieves, read-ahead, manifests, the feed's buffer and an indexer's work are not counted. They have limits of their own, and live in the last quarter.
 - Sorting in passes is quadratic. A range of millions of unindexed values can time out.
 - The writer's present is counted, but does not shrink. Several large embedded databases in one process can still fill it.
+
+## Bounds beside the budget, in 0.7.0
+
+| What | Bound | Past it |
+| --- | --- | --- |
+| What reads fetch on the way | 80 MiB, and 26 MiB more for fetches of up to 1 MiB | A read fetches one large entity at a time, and is then `overloaded` |
+| Pages of the log over 8 MiB that wait for clients | 80 MiB, so two of the largest transactions | `overloaded` |
+| A peer's fetches of the log | One for each 384 MiB of heap, up to eight, and one more beside a slow one | They wait |
+| Requests in the writer that hold over 128 KiB of what they read | One at a time, with 128 MiB or an eighth of the heap | `overloaded` |
+| Unindexed facts in an import | 3 GiB or a fifth of the heap. The import waits at half | `overloaded` |
+| Replies of 1 MiB or more that other nodes have not taken | A quarter of the heap, or one reply | The reply is dropped, and its caller asks again |
+| Replies of 2 MiB or more that a storage node is making | A twenty-fourth of the heap, since each is copied several times | They wait for up to 2 s |
+| The writer's filters of refused keys | A sixteenth of the heap | They are narrowed, and more keyed writes need a fetch |
+| The writer's index of a newly unique attribute | Two of the largest | `overloaded`. In a successor with a smaller heap, writes to it wait while its values are read |
