@@ -69,3 +69,8 @@ The first design counted only the bytes of messages. But a one-byte word takes a
 **A look-up's time** is in [SQL's speed](sql-speed.md).
 
 **A peer without the port** loads no class of this module or of H2.
+
+## What is charged
+
+A prepared statement's character counts as two bytes. A message's byte counts as 206, for what parsing makes of it, and past the first 100,000 as 6. Only rows of over 64 KiB count.
+Each connection has 32 KiB of statements, as much of portals, and 128 KiB of messages and rows outside the shared bounds. Connections that have not signed in have their own 8 MiB for waiting messages.
