@@ -35,6 +35,60 @@ tests the promise itself. For a later t it is Datomic's own as-of.
 answers, is generated and counted. One whose excuse would also cover a wrong answer is not generated.
 All are pinned on both systems, and a test holds the manual's table to those cases.
 
+## Why each difference was kept
+
+The [manual](../docs/reference/datomic.md#differences) says what each system answers.
+
+| Case | Reason |
+| --- | --- |
+| Schema in the past. An old ident. `db/noHistory`, excision | A past answer never changes |
+| `db/txInstant` in a transaction | A date that has been read must not gain transactions |
+| `db/fn`, and other functions in queries | No request can bring code |
+| `rand`, `sample` | An answer never changes |
+| `q`, `tx-ids`, `tx-data` | Not built |
+| `fulltext` | A score would change as notes are added |
+| Sums of doubles | The same sum from any plan |
+| `avg` of decimals | Money stays exact |
+| `median` of an even number of values | It is the median |
+| `?x .` and `[?x ?y]` with several rows | The same answer on every peer |
+| Equal numbers of two types | Which one survives would depend on the plan |
+| Decimals that differ in scale | They are the same amount |
+| Byte strings | They are values |
+| Order of keywords, UUIDs and text | One order, which any language can reproduce |
+| An argument of the wrong type | JSON has few types, and a mistake must not look like an empty answer |
+| Comparing values of two types | It is nearly always a mistake |
+| Joining attributes of two types | A mistake must not look like an empty answer |
+| An entity where a number belongs. A stored or computed name where an entity belongs | An entity is a [type of its own](../docs/guide/queries.md#types) |
+| A number beside a variable attribute | 137 days are not entity 137 |
+| A total without the entity of its values | The total would be too small |
+| A transaction compared with a t | The id would keep every row, or none |
+| Any other entity ordered against a number | It may be a transaction, and the number a t |
+| Two names for one entity, in an aggregate | A claim must not be summed twice |
+| A lookup ref that finds nothing, in a query | One query works on any date |
+| A lookup ref in a since or history view | It names one entity in every view, and hides no other's past |
+| `contains?` on a vector | JSON has no sets |
+| `str` of an instant | The same answer on every peer |
+| More queries are accepted | They have a meaning |
+| Two blanks, one of them in a binding | A blank binds nothing |
+| `false` beside a repeated variable. `=` as a predicate | The query says so |
+| A lookup ref in two places of a pattern. A constant in a rule call on another source. A big integer written in a query | It is the same entity |
+| Pull with no `:limit` | Nothing is cut short silently |
+| Pull of an entity with nothing selected. Pull of an entity with no facts | Null means that there is no such entity |
+| Pull with a recursion | A name is only a name |
+| Pull of a component that contains itself | It has an answer |
+| Pull options | Each says what was asked |
+| Retracting an entity by a lookup ref that finds nothing | A mistyped key must not look like a deletion. To send one again safely, give the transaction a key |
+| Retracting an entity that a tuple refers to | No fact should name an entity that is gone |
+| An id that was never given out | A mistyped id would create an entity |
+| A unique composite that older entities lack | An older cheque could be paid twice |
+| A renamed source of a composite | A slot holds one value |
+| Identity values that name two entities | The order of a map's keys must not choose the entity |
+| An upsert through a tempid or a repeated value | An identity names its holder however it is written |
+| Two calls or swaps that agree on a single value | Two payments of 600 from a reserve of 1,000 would both be made, and leave 400 |
+| Retracting a value that is not held | It changes nothing when it is alone |
+| An idle retraction of a composite's source | It adds no fact anywhere else |
+| More transactions are accepted | Each has one meaning |
+
 ## What it found in Varve
 
 - A pull recursion went once too often round a cycle. The rule had been learnt from Datomic by naming

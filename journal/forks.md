@@ -59,3 +59,8 @@ A peer of 8a3900f3 marks a function's call that has numbers and no `db`, on a fo
 Keeping a decoder for it would only have changed the code of that refusal.
 
 A cached pull costs no more than before. On an embedded database, the reading thread used 623, 537 and 550 ns for each, against 803, 605 and 549 at 8a3900f3, run alternately on a busy machine.
+
+## What skipping ids costs
+
+A restore skips families at random, at least 67 million in a new database. Entities with an ident have few ids to share, so only about 32,000 to 65,000 of those are skipped.
+New components of an entity from before the fork go into a second family, so a cold read of it may take another round trip.
