@@ -194,6 +194,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | [The same of 53c627b0](record-53c627b0.md) | Faults of relays, writers and storage on the new read path, and the checks that changed |
 | [Runs repeated](reruns.md) | Four fault runs that had failed, and the checks of every known bug |
 | [Dividing the large packages](packages.md) | How the classes were moved, and their old names |
+| [A shorter manual](manual-length.md) | What was cut to get from 65,000 words to under 50,000, where it went, and what would not shrink |
 | [Running the tests in lanes](test-lanes.md) | Why CI idled, the build folders, and each lane's time |
 | [Three checks that had been loosened](loosened-checks.md) | Reads by date, the plant that never syncs, repeated conflicts, and reads that fail between faults |
 | [The changed tests, read](changed-tests-read.md) | Whether each test that changed after 0.6.0 is as strict, and new seeds |
