@@ -78,7 +78,7 @@ public final class Bench {
           "Import the ten years into a database created with --importing, or go on doing so.")
   void preload(@Mixin Access access, @Mixin StoreSize size) {
     try (Connection connection = access.connect()) {
-      Preload.run(connection, size.scale());
+      Preload.run(connection, size);
     }
   }
 

@@ -63,6 +63,11 @@ final class LocalStore {
     Scale scale = size.scale();
     Path created = cluster.dir().resolveSibling("created");
     Path filled = cluster.dir().resolveSibling("store.json");
+    String kind = size.constraints ? "constraints" : "";
+    if (Files.exists(created) && !Files.readString(created).equals(kind)) {
+      throw VarveException.invalid(
+          cluster.dir() + " was made with other --constraints: give another --dir");
+    }
     if (Files.exists(filled)) {
       if (!Json.MAPPER.readValue(filled, Scale.class).equals(scale)) {
         throw VarveException.invalid(
@@ -78,7 +83,7 @@ final class LocalStore {
               .toList());
       if (!Files.exists(created)) {
         cluster.varve("create");
-        Files.createFile(created);
+        Files.writeString(created, kind);
       }
       preload(fleet, size);
       cluster.varve("import", "--finish");
@@ -96,6 +101,9 @@ final class LocalStore {
             "--facts=" + size.facts,
             "--open-claims=" + size.openClaims,
             "--seed=" + size.seed);
+    if (size.constraints) {
+      preload.command().addAll(List.of("--constraints", "--credentials=credentials/admin.pem"));
+    }
     if (preload.directory(cluster.dir().toFile()).inheritIO().start().waitFor() != 0) {
       throw new IOException("the import failed");
     }

@@ -11,10 +11,12 @@ import dev.varve.model.VarveException;
 import dev.varve.oracle.load.Past;
 import dev.varve.oracle.load.Scale;
 import dev.varve.oracle.load.StandardLoad;
+import dev.varve.oracle.load.Tx;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,8 +28,9 @@ final class Preload {
 
   private Preload() {}
 
-  static void run(Connection connection, Scale scale) {
-    Past past = StandardLoad.of(scale).past();
+  static void run(Connection connection, StoreSize size) {
+    Past past = StandardLoad.of(size.scale()).past();
+    LongFunction<Tx> made = size.constraints ? past::constrainedTransaction : past::transaction;
     Database before = connection.db(SYNCED);
     requireSameStore(before, past);
     if (before.t() >= past.lastT()) {
@@ -36,7 +39,7 @@ final class Preload {
     Iterable<ImportItem> items =
         () ->
             LongStream.rangeClosed(before.t() + 1, past.lastT())
-                .<ImportItem>mapToObj(t -> () -> EmbeddedTarget.request(past.transaction(t)))
+                .<ImportItem>mapToObj(t -> () -> EmbeddedTarget.request(made.apply(t)))
                 .iterator();
     // What is saved is known to end just before these items, so they need no check of their order.
     Import job =

@@ -14,6 +14,11 @@ final class StoreSize {
   @Option(names = "--seed", description = "Decides every claim.")
   long seed = 1;
 
+  @Option(
+      names = "--constraints",
+      description = "Declare constraints on the schema. `preload` then needs admin's credentials.")
+  boolean constraints;
+
   Scale scale() {
     return openClaims == 0
         ? Scale.ofFacts(seed, facts)

@@ -1,5 +1,7 @@
 package dev.varve.oracle.load;
 
+import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -136,6 +138,54 @@ public final class ClaimsSchema {
     }
     plain.forEach(field -> data.add(attribute(field.name(), field.sort().type)));
     return data;
+  }
+
+  /**
+   * Returns all that an insurer could declare of these attributes. A ref to a person needs the name
+   * and not the key, which its lookup ref would show without a read.
+   */
+  static List<Object> constraints() {
+    List<Field> claim = Stream.concat(FIXED.stream(), REVISED.stream()).toList();
+    List<String> required = new ArrayList<>(List.of(VERSION, STATUS, ADJUSTER, PARTIES));
+    claim.forEach(field -> required.add(field.name()));
+    List<Object> data = new ArrayList<>();
+    data.add(declare(NUMBER, "requires", required));
+    data.add(declare(VERSION, "min", 1L));
+    data.add(declare(STATUS, "oneOf", List.of(OPEN, CLOSED)));
+    data.add(declare(ADJUSTER, "targetHas", "adjuster/name"));
+    data.add(declare(PARTIES, "targetHas", "party/name"));
+    data.add(declare("adjuster/key", "requires", "adjuster/name"));
+    data.add(declare("party/key", "requires", "party/name"));
+    claim.forEach(field -> data.addAll(constraints(field)));
+    for (Part part : PARTS) {
+      data.add(declare(part.link(), "targetHas", part.key()));
+      data.add(declare(part.key(), "requires", part.fields().getFirst().name()));
+      part.fields().forEach(field -> data.addAll(constraints(field)));
+    }
+    return data;
+  }
+
+  private static List<Object> constraints(Field field) {
+    String name = field.name();
+    return switch (field.sort()) {
+      case AMOUNT -> between(name, BigDecimal.ZERO, new BigDecimal("1000000000"));
+      case DATE ->
+          between(
+              name, Instant.parse("1990-01-01T00:00:00Z"), Instant.parse("9000-01-01T00:00:00Z"));
+      case COUNT -> List.of(declare(name, "min", 0L));
+      case CODE -> List.of(declare(name, "oneOf", field.codes()));
+      case PARTY -> List.of(declare(name, "targetHas", "party/name"));
+      case ADJUSTER -> List.of(declare(name, "targetHas", "adjuster/name"));
+      case FLAG, TEXT -> List.of();
+    };
+  }
+
+  private static List<Object> between(String attribute, Object least, Object greatest) {
+    return List.of(declare(attribute, "min", least), declare(attribute, "max", greatest));
+  }
+
+  private static Object declare(String attribute, String rule, Object value) {
+    return Map.of("db/id", ":" + attribute, "db.attr/" + rule, value);
   }
 
   private static Map<Object, Object> attribute(String name, String type, Object... more) {

@@ -73,6 +73,25 @@ public final class Past {
     return tx;
   }
 
+  /**
+   * As {@link #transaction}, for a store that declares constraints. Its numbers are the same: the
+   * second transaction enables them, and the third declares them and has the second's people too.
+   */
+  public Tx constrainedTransaction(long t) {
+    if (setupT() < 3) {
+      throw new IllegalArgumentException("a store with constraints needs at least 25 open claims");
+    }
+    if (t == 2) {
+      return new Tx(List.of(List.of("db/enableConstraints")), key(t), "setup");
+    }
+    Tx tx = transaction(t);
+    if (t == 3) {
+      tx.data().addAll(0, people(0));
+      tx.data().addAll(ClaimsSchema.constraints());
+    }
+    return tx;
+  }
+
   static Instant instantOf(Scale scale, long tick) {
     long micros = tick * (SPAN_MICROS / scale.decadeTicks());
     return START.plus(micros, ChronoUnit.MICROS);
