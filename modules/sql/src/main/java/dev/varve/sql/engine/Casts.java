@@ -46,6 +46,11 @@ final class Casts {
 
   /** Gives two terms the one type in which H2 may compare them. */
   List<Term> comparable(Term left, String operator, Term right) {
+    SqlType common = comparedAs(left, operator, right);
+    return List.of(ordered(cast(left, common)), ordered(cast(right, common)));
+  }
+
+  static SqlType comparedAs(Term left, String operator, Term right) {
     SqlType type = widest(List.of(left, right));
     if (type == null) {
       throw new SqlException(
@@ -54,8 +59,7 @@ final class Casts {
               .formatted(left.typeName(), operator, right.typeName()));
     }
     boolean isMixed = !left.isUntyped() && !right.isUntyped() && left.type() != right.type();
-    SqlType common = type == SqlType.FLOAT4 && isMixed ? SqlType.FLOAT8 : type;
-    return List.of(ordered(cast(left, common)), ordered(cast(right, common)));
+    return type == SqlType.FLOAT4 && isMixed ? SqlType.FLOAT8 : type;
   }
 
   /** Returns what H2 may sort by. */

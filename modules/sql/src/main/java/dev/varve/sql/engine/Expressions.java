@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.h2.value.Value;
 
 /** Gives the expressions of one SELECT their types, by PostgreSQL's rules, and translates them. */
@@ -50,6 +51,7 @@ final class Expressions {
         expression instanceof Call || expression instanceof Cast || expression instanceof Subquery;
     Term key = groups != null && isComputed ? groups.key(scope.resolve(expression)) : null;
     if (key != null) {
+      scope.ownUses += key.constant() == null ? 1 : 0;
       return key;
     }
     return switch (expression) {
@@ -66,6 +68,7 @@ final class Expressions {
       case Call call when !call.options().equals(Options.NONE) ->
           throw new SqlException(
               "42809", call.name() + " is not an aggregate or a window function that Varve has");
+      case Call call when call.name().equals("IN") -> in(call.arguments());
       case Call call -> call(call.name(), terms(call.arguments()));
     };
   }
@@ -91,7 +94,6 @@ final class Expressions {
       case "IS NULL" -> run.term(BOOL, "%s IS NULL", arguments.getFirst());
       case "=", "<>", "<", "<=", ">", ">=", "IS DISTINCT FROM" ->
           compare(arguments.get(0), name, arguments.get(1));
-      case "IN" -> in(arguments);
       case "CASE" -> choice(arguments);
       case "||" -> Functions.call(run, name, concatenated(arguments));
       case "coalesce", "greatest", "least", "nullif", "concat" -> ofAnyType(name, arguments);
@@ -112,27 +114,39 @@ final class Expressions {
     return run.term(BOOL, "%s %s %s", both.get(0), operator, both.get(1));
   }
 
-  /** PostgreSQL gives a list of constants one type, and compares with any other item by itself. */
-  private Term in(List<Term> all) {
-    Term value = all.getFirst();
-    List<Term> items = all.subList(1, all.size());
-    List<Term> listed =
-        new ArrayList<>(items.stream().filter(item -> item.constant() != null).toList());
-    listed.addFirst(value);
-    boolean isList = listed.size() > 2 && Casts.widest(listed) != null;
+  /**
+   * PostgreSQL gives one type to the items that name no column of this SELECT, if there are
+   * several. The value is then compared with each item as by {@code =}.
+   */
+  private Term in(List<Expr> all) {
+    Term value = term(all.getFirst());
+    List<Term> listed = new ArrayList<>();
     List<Term> tests = new ArrayList<>();
-    if (isList) {
-      List<Term> alike = run.casts.unify("IN", listed).stream().map(run.casts::ordered).toList();
-      tests.add(
-          run.term(
-              BOOL,
-              "%s IN (%s)",
-              sought(alike.getFirst()),
-              join(alike.subList(1, alike.size()), ", ")));
+    for (Expr each : all.subList(1, all.size())) {
+      int ownUses = scope.ownUses;
+      Term item = term(each);
+      if (scope.ownUses == ownUses) {
+        listed.add(item);
+      } else {
+        tests.add(compare(value, "=", item));
+      }
     }
-    items.stream()
-        .filter(item -> !isList || item.constant() == null)
-        .forEach(item -> tests.add(compare(value, "=", item)));
+    SqlType type = Casts.widest(Stream.concat(Stream.of(value), listed.stream()).toList());
+    List<Term> constants = new ArrayList<>();
+    for (Term item : listed) {
+      Term alike = type == null || listed.size() == 1 ? item : run.casts.cast(item, type);
+      if (type == null || listed.size() == 1 || alike.constant() == null) {
+        tests.add(compare(value, "=", alike));
+      } else {
+        constants.add(alike);
+      }
+    }
+    if (!constants.isEmpty()) {
+      SqlType compared = Casts.comparedAs(value, "=", constants.getFirst());
+      constants.replaceAll(each -> run.casts.ordered(run.casts.cast(each, compared)));
+      Term left = sought(run.casts.ordered(run.casts.cast(value, compared)));
+      tests.addFirst(run.term(BOOL, "%s IN (%s)", left, join(constants, ", ")));
+    }
     return call("OR", tests);
   }
 

@@ -69,7 +69,24 @@ final class QueryParser {
     if (in.sees("for") && in.word(1).matches("update|share|no|key")) {
       throw write("SELECT with a lock");
     }
-    return new Query(with, body, order, limit, offset);
+    // As in PostgreSQL, the clauses around a query in parentheses are that query's own.
+    Query inner = body instanceof Query query ? query : new Query(body);
+    requireOnce("WITH", !with.isEmpty(), !inner.with().isEmpty());
+    requireOnce("ORDER BY", !order.isEmpty(), !inner.order().isEmpty());
+    requireOnce("LIMIT", limit != null, inner.limit() != null);
+    requireOnce("OFFSET", offset != null, inner.offset() != null);
+    return new Query(
+        with.isEmpty() ? inner.with() : with,
+        inner.body(),
+        order.isEmpty() ? inner.order() : order,
+        limit == null ? inner.limit() : limit,
+        offset == null ? inner.offset() : offset);
+  }
+
+  private static void requireOnce(String clause, boolean isOutside, boolean isInside) {
+    if (isOutside && isInside) {
+      throw new SqlException("42601", "multiple " + clause + " clauses not allowed");
+    }
   }
 
   private Derived named() {
