@@ -16,6 +16,7 @@ import dev.varve.sql.engine.SqlException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -142,15 +143,11 @@ final class Reads {
 
   static Engine.Context context(
       Connection peer, Settings settings, Request request, @Nullable Bookmark chosen) {
+    Basis basis = chosen == null ? basisOf(request) : Basis.NEWEST.asOf(chosen);
+    Duration wait = Collections.min(List.of(basis.timeout(), timeLeft(settings, request)));
     Database fixed =
-        new FilteredConnection(peer, request.client().viewer())
-            .withFixedRights(chosen == null ? basisOf(request) : Basis.NEWEST.asOf(chosen));
-    Duration limit =
-        Setting.timeout(settings.get(Setting.STATEMENT_TIMEOUT))
-            .minus(request.elapsedMicros(), ChronoUnit.MICROS);
-    if (!limit.isPositive()) {
-      throw SqlException.timeout();
-    }
+        new FilteredConnection(peer, request.client().viewer()).withFixedRights(basis.within(wait));
+    Duration limit = timeLeft(settings, request);
     Database db = fixed.within(limit);
     // A portal may go on after the settings have changed.
     Map<Setting, String> then = settings.now();
@@ -166,6 +163,16 @@ final class Reads {
               case CURRENT_DB -> peer.info().id().toString();
               default -> Objects.requireNonNull(then.get(Setting.named(name)));
             });
+  }
+
+  private static Duration timeLeft(Settings settings, Request request) {
+    Duration left =
+        Setting.timeout(settings.get(Setting.STATEMENT_TIMEOUT))
+            .minus(request.elapsedMicros(), ChronoUnit.MICROS);
+    if (!left.isPositive()) {
+      throw SqlException.timeout();
+    }
+    return left;
   }
 
   String show(String name) {

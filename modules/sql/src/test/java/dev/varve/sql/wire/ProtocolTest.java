@@ -4,6 +4,7 @@ import static dev.varve.sql.wire.TestPort.refusal;
 import static dev.varve.sql.wire.TestPort.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.api.Basis;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -265,6 +266,16 @@ class ProtocolTest {
       Thread.sleep(1000);
       assertThat(client.send('E', "late", 0).send('S').replies()).contains("E57014");
       assertThat(client.query("SET statement_timeout = 0; SELECT 1")).contains("[1]");
+    }
+  }
+
+  @Test
+  void theTimeLimitEndsTheWaitForAMoment() throws Exception {
+    try (Connection abe = port.connect("abe")) {
+      run(abe, "SET %s = 1000000; SET statement_timeout = 300".formatted(Setting.AT_LEAST.label));
+      long startNs = System.nanoTime();
+      assertThat(refusal(() -> run(abe, RESERVE))).isIn("55000", "57014");
+      assertThat(System.nanoTime() - startNs).isLessThan(Basis.DEFAULT_TIMEOUT.toNanos() * 9 / 10);
     }
   }
 
