@@ -250,7 +250,7 @@ class Trial:
     @staticmethod
     def plant(checker: Checker, log: list[Json], calm: list[Call]) -> tuple[int, list[str]]:
         """Plants errors in a record that has been checked. Returns how many, and those that were missed."""
-        return len(plant.PLANTS), plant.missed(log, calm)
+        return len(plant.PLANTS), plant.missed(log, calm, plant.PLANTS, Checker)
 
     def run(self) -> None:
         lab, options = self.lab, self.options
