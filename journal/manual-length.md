@@ -44,7 +44,7 @@ A model did the rewrite and these checks. Nobody who was new to Varve has read t
 
 - The tests that run the manual's commands, queries and recipes passed unchanged.
 - The tutorial ran from the new text on real processes. So did replacing a storage node, an encrypted backup with a restore to an earlier moment, and `recover`. Only ports and folders were adapted.
-- Seven kinds of type error were sent, and each message gave its remedy.
+- Eight kinds of type error were sent, and each message gave its remedy.
 - Old and new pages were compared, and every name in code font that had gone was listed. About 30 rules and limits had been lost, and were put back.
 - About 55 of the details that left the internals were searched for in the code and the journal. That is a sample, and some unexplained constants may now have no reason in writing.
 
