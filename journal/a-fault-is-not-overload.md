@@ -77,7 +77,21 @@ Each driver had 256 threads, where the scenario `cold-peers` has 32 and half the
 
 The old version's cells are of one second, and the new one's of ten. Starting 77 JVMs takes 14 cores about 20 s, as it does for the yardstick, and the driver counts a read that is 28 s late as refused.
 A likely reason for the slow recovery is that a compiler gets one share of a core among its JVM's 256 runnable threads. That was not measured.
-The checks `cold_peers` and `reads_in_trouble` now ask these questions apart, and have not been run on 32 cores.
+The checks `cold_peers` and `reads_in_trouble` now ask these questions apart.
+
+## Hurt relays and an overload on 32 cores
+
+`reads_in_trouble.py --facts 115000000` ran once at a4d3f46a, on a quiet machine, with a clean audit. **No fault failed a read, but only the pause kept the p99 within twice.**
+
+| | Failed reads | A whole claim's p99, ms |
+| --- | --- | --- |
+| Usually | | 4.3 |
+| A relay paused | None | 7.9 |
+| At half speed | None | 28.4 |
+| Killed | None | 23.6 |
+| From 2 s after the overload | 34 | 21.8 |
+
+The overload reached only 2.0 times the best rate, which was 29,836 reads a second. It answered 58% of that rate. Of its answers, 79.6% came within 50 ms, and 15% in the first 3 s. So all its aims are missed.
 
 ## What stands in the way
 

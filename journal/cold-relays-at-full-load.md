@@ -52,6 +52,13 @@ No peer left the relay once it was back. It was warm after 32 s, and reads were 
 - A relay says that it is filling only while it has loaded something in the last 3 s. So one that is cut off from storage still loses its peers, though reads in the first 2 s of that can time out.
 - Afterwards the application has a backlog, which looks like overload. Relay and peer bear it for twice as long as the loading took.
 
+The third design later ran on 32 quiet cores, at a4d3f46a. Each row is one run, with a clean audit.
+
+| Reads a second | Failed | Normal after |
+| --- | --- | --- |
+| 12,000 | 274,460, or 16% | 112 s |
+| 6,000 | 9,910, or 1.2% | 106 s |
+
 ## Loading is not several times cheaper
 
 [`LoadCost`](experiments/relay-loading/LoadCost.java) loads 31 million facts on a crowded machine, at 550 ns each once it is compiled. A new relay takes 700.

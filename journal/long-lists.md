@@ -39,7 +39,22 @@ A stamp is now the step from the instant before, and a number each for its autho
 
 [A busy relay](experiments/long-lists/Hot.java) took 261 and 273 µs for a history, against 510 and 535. That is two rounds of one run of each, and includes [the smaller layers](layer-bytes.md).
 
-**The stamps are not saved.** A relay loads them backwards on a quarter of a core, which at full size should take a quarter of an hour, and three minutes for those of nearly all open claims. Until then it asks storage as before.
+### Loading them
+
+**The stamps are not saved.** A warm relay loads them backwards, and until then asks storage as before. `varve_relay_stamps_lacking` says how many are left.
+
+The guess was a quarter of an hour at full size. But each page was a scan of its own, so the loader's quarter of the time went to round trips. One relay loaded 1.18 million, with 4 ms added to each trip, on four cores that the whole cluster shared.
+Each row is one run in a new JVM, and begins with a step of 2 s at the busy pace.
+
+| | Seconds | So 227 million would take, minutes |
+| --- | --- | --- |
+| A scan for each page (before) | 31.5 | 100 |
+| **A scan for 32 pages,** while peers read | 8.0 | 25 |
+| **The same on every core with no rest,** while nobody reads | 5.7, and 0.7 for the last 526,000 | 5 to 18 |
+
+A stamp takes 1.2 µs of a processor, with no part over a third. So all take 4.5 minutes of one core, and those of nearly all open claims a fifth of that.
+
+Saving them, and copying them from another relay, was not built. Pages would need common bounds and a common numbering of authors, and a wrong page would give a wrong date.
 
 ## A roster for each long list
 

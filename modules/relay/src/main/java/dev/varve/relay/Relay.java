@@ -192,10 +192,12 @@ public final class Relay implements AutoCloseable {
         call -> CompletableFuture.completedFuture(db.latest().estimate(call.request())));
     network.serve(RelayLoad.ASK, (_, goal) -> gate.report(goal));
     gate.serve(Timed.OPEN, _ -> CompletableFuture.completedFuture(database));
-    loader.start(() ->
-        cluster.nodes(Role.RELAY).stream()
-            .filter(node -> node.name().equals(host.name()))
-            .forEach(self -> WarmUpCalls.make(host, self.address(), db, reads::count)));
+    loader.start(
+        reads::count,
+        () ->
+            cluster.nodes(Role.RELAY).stream()
+                .filter(node -> node.name().equals(host.name()))
+                .forEach(self -> WarmUpCalls.make(host, self.address(), db, reads::count)));
   }
 
   /** Gives the cache to other relays and to this one's disk. It gives all of it only when warm. */

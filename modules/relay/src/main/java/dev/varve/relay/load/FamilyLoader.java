@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
@@ -49,6 +50,9 @@ public final class FamilyLoader implements AutoCloseable {
 
   /** More than the store takes for a datom, on average. */
   private static final int BYTES_PER_DATOM = 24;
+
+  /** In one step. Peers that make no read still ask for the news. */
+  private static final int FEW_READS = 100;
 
   private static final int FAMILIES_PER_FETCH = 512;
   private static final int MOST_WORKERS = 16;
@@ -81,6 +85,8 @@ public final class FamilyLoader implements AutoCloseable {
   private boolean allFits;
 
   private Runnable beforeWarm = () -> {};
+  private LongSupplier reads = () -> 0;
+  private long readsSeen;
 
   /**
    * Makes one that has yet to be started.
@@ -120,9 +126,11 @@ public final class FamilyLoader implements AutoCloseable {
   /**
    * Starts loading once the database is live, since an import makes a relay jump all the time.
    *
+   * @param allReads counts the requests that the relay has had
    * @param lastStep runs when the store has been filled, before it counts as warm
    */
-  public void start(Runnable lastStep) {
+  public void start(LongSupplier allReads, Runnable lastStep) {
+    reads = allReads;
     beforeWarm = lastStep;
     loop.execute(this::step);
   }
@@ -153,12 +161,13 @@ public final class FamilyLoader implements AutoCloseable {
   }
 
   private void step() {
+    boolean hurries = false;
     try {
       if (isWarm()) {
         db.forgetOldWrites();
         new Load(db.takeWanted(), RelayDb.Reason.WRITTEN, 0).run();
         new Load(db.named.take(), RelayDb.Reason.NAMED, 0).run();
-        loadStamps();
+        hurries = loadStamps();
       } else if (follower.position().live()) {
         int jumps = db.jumps();
         if (!restored || jumps > 0) {
@@ -170,17 +179,25 @@ public final class FamilyLoader implements AutoCloseable {
     } catch (VarveException e) {
       LOG.info("Cannot load families for now: {}", e.getMessage());
     } finally {
-      loop.schedule(PACE.plusNanos(host.random().nextLong(PACE.toNanos())), this::step);
+      Duration pause = PACE.plusNanos(host.random().nextLong(PACE.toNanos()));
+      loop.schedule(hurries ? Duration.ZERO : pause, this::step);
     }
   }
 
-  /** Takes a quarter of a core at most, since reads only get cheaper by it. */
-  private void loadStamps() {
+  /**
+   * Takes a quarter of a core at most, since reads only get cheaper by it. While next to nobody
+   * reads it takes all the cores, and then tells that it needs no pause.
+   */
+  private boolean loadStamps() {
+    long readsBefore = readsSeen;
+    readsSeen = reads.getAsLong();
+    boolean isIdle = readsSeen - readsBefore < FEW_READS;
     long startNs = host.nowNs();
     boolean hasMore = true;
     while (hasMore && !closed && host.nowNs() - startNs < PACE.toNanos() / 2) {
-      hasMore = db.stamps.loadEarlier(db.latest());
+      hasMore = db.stamps.loadEarlier(host, db.latest(), isIdle ? host.cores() : 1);
     }
+    return hasMore && isIdle;
   }
 
   private void warmUp() {

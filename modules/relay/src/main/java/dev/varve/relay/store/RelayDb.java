@@ -75,6 +75,10 @@ public final class RelayDb implements LiveDb {
         "relay_families", "Families held outside the heap", () -> (double) families.size());
     metrics.gauge(
         "relay_family_bytes", "Memory that they take", () -> (double) families.usedBytes());
+    metrics.gauge(
+        "relay_stamps_lacking",
+        "The oldest transactions, whose instants and authors are not in memory",
+        () -> (double) Math.max(0, stamps.firstT() - 1));
   }
 
   @Override

@@ -4,6 +4,7 @@ import static dev.varve.relay.store.StampPage.STRIDE;
 
 import dev.varve.db.Db;
 import dev.varve.db.changes.Changes;
+import dev.varve.index.run.ParallelTasks;
 import dev.varve.index.run.format.PackedDatoms;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.ByteReader;
@@ -14,10 +15,16 @@ import dev.varve.model.Index;
 import dev.varve.model.Instants;
 import dev.varve.model.Scan;
 import dev.varve.model.Search;
+import dev.varve.model.VarveException;
+import dev.varve.runtime.Host;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +38,9 @@ public final class StampCache {
 
   /** A longer stamp is left to the runs, and only its instant is kept. */
   private static final int MOST_FACT_BYTES = 1 << 10;
+
+  /** A scan of fewer would mostly wait for storage. */
+  private static final int PAGES_PER_SCAN = 32;
 
   /** The stamps at one moment. Only the last page is not full. */
   public final class Pages {
@@ -163,26 +173,44 @@ public final class StampCache {
   /**
    * Adds some transactions before those that it has, and tells whether there may be more. Blocks.
    */
-  public boolean loadEarlier(Db db) {
-    long endT = pages.firstT;
+  public boolean loadEarlier(Host host, Db db, int threads) {
+    long endT = firstT();
     if (endT <= 1 || endT - 1 > db.t() || hasFilled) {
       return false;
     }
-    long firstT = Math.max(1, endT - PAGE);
-    StampPage page = new StampPage();
-    ByteWriter coded = new ByteWriter();
-    while (endT - PAGE + page.size() < firstT) {
-      page.add(Long.MIN_VALUE, coded);
-    }
+    long surelyFit = (mostBytes - bytes()) / (PAGE * MOST_FACT_BYTES);
+    long each = PAGE * (long) Math.clamp(surelyFit / threads, 1, PAGES_PER_SCAN);
+    List<Supplier<List<StampPage>>> scans =
+        LongStream.iterate(endT, end -> end > 1, end -> end - each)
+            .limit(Math.clamp(surelyFit, 1, threads))
+            .<Supplier<List<StampPage>>>mapToObj(end -> () -> read(db, end - each, end).reversed())
+            .toList();
+    return prepend(
+        ParallelTasks.run(host, threads, scans).stream().flatMap(List::stream).toList(), endT);
+  }
+
+  /** Returns the full pages from one t to before another, but for those with no transaction. */
+  private List<StampPage> read(Db db, long startT, long endT) {
+    long firstT = Math.max(1, startT);
     Scan scan = Scan.all(Index.EAVT).entities(Ids.transaction(firstT), Ids.transaction(endT - 1));
+    List<StampPage> read = new ArrayList<>(List.of(new StampPage()));
+    ByteWriter coded = new ByteWriter();
+    for (long unused = Math.floorMod(firstT - endT, PAGE); unused > 0; unused--) {
+      read.getLast().add(Long.MIN_VALUE, coded);
+    }
     long micros = 0;
     long t = firstT;
+    long count = 1;
     for (Iterator<Datom> all = db.asOf(endT - 1).history(scan, firstT - 1); all.hasNext(); ) {
       Datom datom = all.next();
       if (datom.t() == Ids.t(datom.e())) {
         if (datom.t() > t) {
-          put(micros, coded, page);
+          put(micros, coded, read.getLast());
+          if (read.getLast().size() == PAGE) {
+            read.add(new StampPage());
+          }
           t = datom.t();
+          count++;
         }
         if (isFact(datom.a())) {
           facts.code(datom.a(), datom.v(), coded);
@@ -190,8 +218,11 @@ public final class StampCache {
         micros = instantOr(micros, datom);
       }
     }
-    put(micros, coded, page);
-    return page.size() == PAGE && prepend(page, endT);
+    put(micros, coded, read.getLast());
+    if (count != endT - firstT) {
+      throw VarveException.corrupt("a transaction before " + endT + " has no stamp");
+    }
+    return read;
   }
 
   /** Empties the writer. */
@@ -201,18 +232,32 @@ public final class StampCache {
     coded.truncate(0);
   }
 
-  private synchronized boolean prepend(StampPage page, long endT) {
-    Pages now = pages;
-    hasFilled |= bytes + page.bytes() > mostBytes;
-    if (now.firstT != endT || hasFilled) {
+  /** Takes the pages that end before some t, the latest first. */
+  private synchronized boolean prepend(List<StampPage> earlier, long endT) {
+    if (firstT() != endT) {
       return false;
     }
-    StampPage[] more = new StampPage[now.all.length + 1];
-    more[0] = page;
-    System.arraycopy(now.all, 0, more, 1, now.all.length);
-    bytes += page.bytes();
-    pages = new Pages(endT - PAGE, more);
-    return true;
+    List<StampPage> more = new ArrayList<>();
+    for (StampPage page : earlier) {
+      hasFilled |= bytes + page.bytes() > mostBytes;
+      if (!hasFilled) {
+        bytes += page.bytes();
+        more.addFirst(page);
+      }
+    }
+    long firstT = endT - (long) more.size() * PAGE;
+    Collections.addAll(more, pages.all);
+    pages = new Pages(firstT, more.toArray(StampPage[]::new));
+    return !hasFilled;
+  }
+
+  private synchronized long bytes() {
+    return bytes;
+  }
+
+  /** Returns where its stamps begin, which is 1 or less once it has them all. */
+  long firstT() {
+    return pages.firstT;
   }
 
   private static long instantOr(long micros, Datom datom) {

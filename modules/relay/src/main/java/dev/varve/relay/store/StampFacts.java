@@ -5,8 +5,8 @@ import dev.varve.model.ByteReader;
 import dev.varve.model.ByteWriter;
 import dev.varve.model.ValueCodec;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Numbers the authors and users of stamps, which are few and come again and again. Thread-safe, and
@@ -23,7 +23,7 @@ final class StampFacts {
 
   private record Fact(int a, Object value) {}
 
-  private final Map<Fact, Integer> numbers = new HashMap<>();
+  private final Map<Fact, Integer> numbers = new ConcurrentHashMap<>();
   private volatile byte[][] facts = new byte[16][];
 
   static ByteWriter write(int a, Object value, ByteWriter out) {
@@ -31,24 +31,31 @@ final class StampFacts {
     return out;
   }
 
-  synchronized void code(int a, Object value, ByteWriter out) {
-    Fact fact = new Fact(a, value);
-    Integer known = numbers.get(fact);
+  void code(int a, Object value, ByteWriter out) {
+    Integer known = numbers.get(new Fact(a, value));
     if (known != null) {
       out.writeVarLong(known);
       return;
     }
     byte[] bytes = write(a, value, new ByteWriter()).toArray();
-    int number = numbers.size() + 1;
-    if (a == BuiltIns.TX_REASON || bytes.length > LONGEST_BYTES || number == MOST) {
-      out.writeByte(0).writeBytes(bytes);
-      return;
-    }
-    byte[][] more = number < facts.length ? facts : Arrays.copyOf(facts, 2 * number);
-    more[number] = bytes;
-    facts = more;
-    numbers.put(fact, number);
+    boolean mayRecur = a != BuiltIns.TX_REASON && bytes.length <= LONGEST_BYTES;
+    int number = mayRecur ? number(new Fact(a, value), bytes) : 0;
     out.writeVarLong(number);
+    if (number == 0) {
+      out.writeBytes(bytes);
+    }
+  }
+
+  /** Returns 0 once there are too many. */
+  private synchronized int number(Fact fact, byte[] bytes) {
+    int number = numbers.size() + 1;
+    if (number < MOST && !numbers.containsKey(fact)) {
+      byte[][] more = number < facts.length ? facts : Arrays.copyOf(facts, 2 * number);
+      more[number] = bytes;
+      facts = more;
+      numbers.put(fact, number);
+    }
+    return numbers.getOrDefault(fact, 0);
   }
 
   byte[] decode(ByteReader coded) {

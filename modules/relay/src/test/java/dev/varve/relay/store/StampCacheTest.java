@@ -12,15 +12,21 @@ import dev.varve.model.Datom;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Instants;
+import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimWorld;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StampCacheTest {
   private static final long LAST_T = 5 * PAGE + 7;
+
+  private final SimWorld world = new SimWorld(1);
+  private final Host host = world.host("r", Role.RELAY);
 
   @Test
   void itGivesATransactionsOwnStampOrNoneHoweverOftenItHasFilled() {
@@ -44,42 +50,74 @@ class StampCacheTest {
     }
   }
 
-  @Test
-  void itGrowsBackToTheFirstTransaction() {
-    TieredDb db = TieredDb.empty(new SimWorld(1).host("r", Role.RELAY), DbConfig.defaults());
-    for (long t = 1; t <= LAST_T; t++) {
-      db.append(frame(t));
-    }
-    StampCache cache = new StampCache(1 << 30, 2 * PAGE + 100);
-    for (long t = 2 * PAGE + 101; t <= LAST_T; t++) {
+  /** The room decides how many pages each scan reads. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, 1024, 8292, 1",
+    "1, 1024, 8192, 1",
+    "1, 7, 8292, 3",
+    "4, 1024, 4097, 1",
+    "2, 20, 20480, 2",
+    "3, 15, 16484, 2"
+  })
+  void itGrowsBackToTheFirstTransaction(int threads, long megabytes, long startT, int steps) {
+    TieredDb db = filled();
+    StampCache cache = new StampCache(megabytes << 20, startT);
+    for (long t = startT + 1; t <= LAST_T; t++) {
       add(cache, t);
     }
     assertThat(cache.now().tAt(micros(5), LAST_T)).isEqualTo(-1);
 
-    int loads = 0;
-    while (cache.loadEarlier(db.latest())) {
-      loads++;
-    }
+    assertThat(loadAll(cache, db, threads)).isEqualTo(steps);
 
-    assertThat(loads).isEqualTo(3);
     for (long t = 1; t <= LAST_T; t++) {
       assertRight(cache, t, LAST_T);
+      assertThat(cache.now().tAt(micros(t), LAST_T)).isEqualTo(t);
     }
     assertThat(cache.now().get(0)).isNull();
-    assertThat(cache.now().tAt(micros(1) - 1, LAST_T)).isZero();
+    assertThat(cache.now().tAt(micros(1) - 1, LAST_T)).isEqualTo(startT % PAGE == 0 ? -1 : 0);
     assertThat(cache.now().tAt(micros(9), 4)).isEqualTo(4);
   }
 
   @Test
+  void itLoadsTheLatestThatFit() {
+    StampCache cache = new StampCache(2 << 20, LAST_T);
+
+    loadAll(cache, filled(), 4);
+
+    assertThat(cache.firstT()).isBetween(2L * PAGE, LAST_T);
+    for (long t = cache.firstT(); t <= LAST_T; t++) {
+      assertRight(cache, t, LAST_T);
+    }
+  }
+
+  @Test
   void itDoesNotLoadAgainWhatItHadToDrop() {
-    TieredDb db = TieredDb.empty(new SimWorld(1).host("r", Role.RELAY), DbConfig.defaults());
+    TieredDb db = TieredDb.empty(host, DbConfig.defaults());
     StampCache cache = new StampCache(1 << 20, 0);
     for (long t = 1; t <= LAST_T; t++) {
       db.append(frame(t));
       add(cache, t);
     }
 
-    assertThat(cache.loadEarlier(db.latest())).isFalse();
+    assertThat(loadAll(cache, db, 1)).isZero();
+  }
+
+  private TieredDb filled() {
+    TieredDb db = TieredDb.empty(host, DbConfig.defaults());
+    for (long t = 1; t <= LAST_T; t++) {
+      db.append(frame(t));
+    }
+    return db;
+  }
+
+  /** Returns in how many steps. */
+  private int loadAll(StampCache cache, TieredDb db, int threads) {
+    int steps = 0;
+    while (world.run(() -> cache.loadEarlier(host, db.latest(), threads))) {
+      steps++;
+    }
+    return steps;
   }
 
   private static void assertRight(StampCache cache, long t, long lastT) {
