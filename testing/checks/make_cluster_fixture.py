@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Adds the next cluster fixture, in this release's formats. Run it from a checkout's root.
 
-The cluster is imported, restored, given zones, recovered and given a policy, and is then killed.
+The cluster is imported, restored, given zones, recovered and given a policy and constraints, and is then killed.
 docs/reference/formats.md says what a fixture is for.
 """
 
@@ -15,6 +15,7 @@ import signal
 import subprocess
 import tempfile
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -28,6 +29,22 @@ CREDENTIALS = ("*.pem", "authority.*", "checkpoint.key", "token")
 LEFT_OUT = (*CREDENTIALS, "*.log", "run", "lock", "*.lock", "peer-2-reads", "parent", "first-backup")
 CLAIM = ["claim/number", "C-1"]
 REFUSED = [["db/cas", CLAIM, "claim/reserve", "6.00", "7.00"]]
+CONSTRAINTS = [
+    {"db/id": ":claim/reserve", "db.attr/min": "0.01", "db.attr/max": "1000000"},
+    {"db/id": ":claim/lossDay", "db.attr/min": "1960-01-01"},
+    {"db/id": ":claim/reportedAt", "db.attr/max": "2100-01-01T00:00:00Z"},
+    {"db/id": ":claim/region", "db.attr/oneOf": ["north", "south"], "db.attr/requires": ["claim/number"]},
+    {"db/id": ":claim/notes", "db.attr/targetHas": "note/body"},
+]
+BREACHES = [
+    ("min", {"db/id": CLAIM, "claim/reserve": "0.00"}),
+    ("max", {"db/id": CLAIM, "claim/reserve": "1000000.01"}),
+    ("min", {"db/id": CLAIM, "claim/lossDay": "1959-12-31"}),
+    ("max", {"db/id": CLAIM, "claim/reportedAt": "2100-01-01T00:00:00.001Z"}),
+    ("oneOf", {"db/id": CLAIM, "claim/region": "east"}),
+    ("requires", {"claim/region": "north"}),
+    ("targetHas", {"db/id": CLAIM, "claim/notes": [{"claim/reserve": "1.00"}]}),
+]
 SEARCH = "[:find ?text :in $ ?words :where [(fulltext $ :note/body ?words) [[_ ?text]]] :order-by ?text]"
 NOTES = '[:find ?text :where [?c :claim/number "C-1"] [?c :claim/notes ?n] [?n :note/body ?text] :order-by ?text]'
 DAYS = """[:find ?loss ?day :where [?c :claim/number "C-1"] [?c :claim/lossDay ?loss] [?c :claim/reportedAt ?at]
@@ -122,6 +139,14 @@ class Maker:
         self.ok("member", "replace", "storage-2")
         shutil.rmtree(self.cluster.folder / "storage-2", ignore_errors=True)
 
+    def constrain(self) -> None:
+        self.transact(["db/enableConstraints"])
+        self.transact(*CONSTRAINTS)
+
+    def extract(self) -> None:
+        self.ok("extract", "--to", "books", "--decimal", "claim/reserve=2")
+        self.ok("extract", "--to", "versions", "--history")
+
     def restrict(self) -> None:
         self.transact(["db/adoptTimeZones", "2026f"])
         self.ok("rights", "enable")
@@ -163,11 +188,13 @@ class Maker:
 
     def fill_a_table_of_refusals(self) -> None:
         self.refuse("first", REFUSED)
-        for key in range(10_000):
+        for first in range(0, 10_000, 250):
             segments = self.cluster.folder.glob("storage-3/segments/7fffffffffffffff-*.seg")
             if any(segment.stat().st_size > 500 for segment in segments):
                 return
-            self.refuse(str(key), REFUSED)
+            # Refusals that come together share an entry of the journal, which keeps the fixture small.
+            with ThreadPoolExecutor(125) as threads:
+                list(threads.map(lambda key: self.refuse(str(key), REFUSED), range(first, first + 250)))
         raise AssertionError("the writer made no table")
 
     def leave_a_refusal_in_the_journal(self) -> None:
@@ -211,6 +238,11 @@ class Maker:
                     assert done.returncode == 0, done
                     answer["reply"] = json.loads(done.stdout)
                 print(json.dumps(answer), file=file)
+            for i, (rule, breach) in enumerate(BREACHES):
+                (self.home / f"breach-{i}.json").write_text(json.dumps([breach]))
+                answer = {"command": ["transact", f"breach-{i}.json"], "error": f"breaks :db.attr/{rule}"}
+                assert answer["error"] in (said := self.run(*answer["command"]).stderr), said
+                print(json.dumps(answer), file=file)
         (self.home / "checkpoint").write_text(self.ok("checkpoint", "--sync").stdout)
         (self.home / "export.json").write_text(self.ok("export", "claim/number=C-2").stdout)
 
@@ -237,7 +269,9 @@ def main() -> None:
                 maker.fill_a_table_of_refusals,
                 maker.recover,
                 maker.back_up,
+                maker.constrain,
                 maker.restrict,
+                maker.extract,
                 maker.grant_access,
                 maker.leave_a_refusal_in_the_journal,
                 maker.index_all_but_a_tail,

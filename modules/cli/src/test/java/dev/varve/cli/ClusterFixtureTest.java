@@ -64,11 +64,13 @@ class ClusterFixtureTest {
   @Test
   void theClusterOpensWholeAndGoesOn() throws Exception {
     assertSoundUpTo(lastT);
-    assertThat(wordsOfRefusals()).isNotEmpty();
+    assertThat(wordsOfRefusals().isEmpty()).isEqualTo(isSince070());
     try {
       ReleasedClusterTest.up(varve, dir);
       varve.name(identity);
-      Map<String, Object> annsReads = Map.of("client", "ann");
+      // Since 0.6.0 the log of reads has what a reply showed, and not only the request.
+      List<String> mentions = List.of(fixture.endsWith("04") ? "C-1" : "north");
+      Map<String, Object> annsReads = Map.of("client", "ann", "mentions", mentions);
       assertThat(call("/v1/reads", annsReads)).contains("C-1");
       assertThat(answers).hasSizeGreaterThanOrEqualTo(25);
       for (Map<?, ?> answer : answers) {
@@ -86,6 +88,11 @@ class ClusterFixtureTest {
       assertThat(varve.ok("token list").out()).contains("2200-01-01", "adjusters, north");
       varve.ok("token readmit", "corp:leaver"); // Only for somebody who was revoked.
       assertItGoesOn();
+      if (isSince070()) {
+        assertThat(varve.ok("extract", "--to", "books", "--since", "last").out())
+            .contains((lastT + 1) + "-since-");
+        assertThat(varve.run("extract", "--to", "versions").err()).contains("history");
+      }
 
       varve.ok("backup", "--to", "backup");
       assertSoundUpTo(lastT + 1, "--backup", "backup");
@@ -119,9 +126,13 @@ class ClusterFixtureTest {
       varve.ok("up");
       varve.name(identity);
       for (Map<?, ?> answer : answers) {
-        if (!answer.containsKey("token")) {
-          assertThat(ask(answer).at("result"))
-              .isEqualTo(((Map<?, ?>) answer.get("reply")).get("result"));
+        if (answer.containsKey("token")) {
+          continue;
+        }
+        if (answer.get("reply") instanceof Map<?, ?> reply) {
+          assertThat(ask(answer).at("result")).isEqualTo(reply.get("result"));
+        } else {
+          assertThat(ask(answer).err()).contains((String) answer.get("error"));
         }
       }
       assertItGoesOn();
@@ -150,6 +161,10 @@ class ClusterFixtureTest {
     }
     assertThat(varve.ok("transact", "refused.json").at("t")).isEqualTo(lastT + 1);
     assertSoundUpTo(lastT + 1);
+  }
+
+  private boolean isSince070() {
+    return fixture.getFileName().toString().compareTo("06") >= 0;
   }
 
   /** Lists the segments in which releases up to 0.6.0 kept them, and their secrets. */

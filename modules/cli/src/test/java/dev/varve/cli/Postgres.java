@@ -115,6 +115,20 @@ final class Postgres implements AutoCloseable {
     start();
   }
 
+  void dump(Path file) throws Exception {
+    run(PROGRAMS + "pg_dump", client(), "--format=custom", "--schema=varve_seal", "--file=dump");
+    Files.copy(home.resolve("dump"), file);
+  }
+
+  void load(Path dump) throws Exception {
+    Files.copy(dump, home.resolve("dump"));
+    run(PROGRAMS + "pg_restore", client(), "--exit-on-error", "dump");
+  }
+
+  private String client() {
+    return "--dbname=postgresql://varve@127.0.0.1:%d/postgres".formatted(port);
+  }
+
   @Override
   public void close() throws IOException {
     try {

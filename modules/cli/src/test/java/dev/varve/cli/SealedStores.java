@@ -19,7 +19,7 @@ import javax.sql.DataSource;
 
 /** A cluster of processes and a key store, set up by the commands. */
 final class SealedStores {
-  private static final String SCHEMA =
+  static final String SCHEMA =
       """
       [{:db/ident :party/person :db/valueType "uuid" :db/cardinality "one" :db/unique "identity"}
        {:db/ident :party/name :db/valueType "bytes" :db/cardinality "one" :db/index true}

@@ -41,6 +41,14 @@ class FixtureMaker {
         :db/tupleTypes [:db.type/long :db.type/string]}]\
       """;
 
+  private static final String CONSTRAINTS =
+      """
+      [{:db/id :is/bigdec :db.attr/max 1250.50M}
+       {:db/id :is/date :db.attr/min #date "1969-07-20"}
+       {:db/id :is/keyword :db.attr/oneOf [:status/open :closed] :db.attr/requires :claim/number}
+       {:db/id :claim/notes :db.attr/targetHas :note/body}]\
+      """;
+
   /** Two values of each type that has no attribute above. */
   private static final Map<String, List<String>> VALUES =
       new TreeMap<>(
@@ -77,6 +85,8 @@ class FixtureMaker {
                   "{:db/ident :is/%s :db/valueType :db.type/%<s :db/cardinality :db.cardinality/one :db/index true}"
                       .formatted(type))
               .collect(Collectors.joining(" ", "[", "]")));
+      varve.transact("[[:db/enableConstraints]]");
+      varve.transact(CONSTRAINTS);
       varve.transact("[{:claim/number \"C-1\" :is/tuple [1 nil] " + values(0) + "}]");
       awaitIndexed(varve);
     }
