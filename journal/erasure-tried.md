@@ -32,8 +32,13 @@ The test is `SealTest.aServerThatWouldLogKeysIsRefused`.
 **The write-ahead log outlives a sweep if it is archived,** as the manual tells operators to do. With an archive command that took 2 s, the sweep's checkpoint came before the file could be deleted.
 The next checkpoint deleted it. Waiting for the archive would gain nothing, since the key is then in the archive, so the manual's sentence was changed.
 
-**S110, open: a restored key store shows erased people until it is swept.** The manual says so, but nothing enforces it.
-The cure is to look in Varve for an `ERASE` that the row lacks, in `open`, `seal` and `find`. That adds a read to every fetch of keys, which is on the main job's path and must be timed first.
+**S110: a restored key store showed erased people until it was swept.** The manual said so, but nothing enforced it.
+Now `open`, `seal` and `find` ask Varve, in one query, which of the subjects that the key store calls live were ever erased. Only for those do they add up the signed steps of both stores.
+Cached keys cost what they did. The test is `SealTest.aRestoredKeyStoreRevivesNothingBeforeItsSweep`.
+
+- Calling `status` for such a subject would have been shorter, and would mend the store. But it needs a writer, so a subject whose erasure was cancelled could not be read during a failover.
+- Varve's steps alone would not do: if Varve is the one that was restored, it may have an `ERASE` and lack its `CANCEL`.
+- The query is of the peer's newest basis. A peer that is cut off from before the erasure does not see it. Nor does any, if both stores are restored to before it.
 
 ## Rough edges that were left
 

@@ -54,7 +54,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Holds docs/guide/personal-data.md to a cluster and a PostgreSQL. */
 class SealTest {
@@ -314,20 +313,21 @@ class SealTest {
     assertThat(outcomes).containsExactlyInAnyOrder(State.LIVE, State.DISABLED);
   }
 
-  @Test
-  void aStepThatIsOnlyWrittenToVarveIsNotObeyed() {
+  @ParameterizedTest
+  @ValueSource(strings = {"ERASE", "DESTROY"})
+  void aStepThatIsOnlyWrittenToVarveIsNotObeyed(String action) {
     UUID person = stores.addParty("Ann");
     varve.transact(
         List.of(
             Map.of(
                 "seal/signature",
-                "00",
+                "00" + action,
                 "seal/subject",
                 person,
                 "seal/at",
                 Instant.now(),
                 "seal/action",
-                "DESTROY",
+                action,
                 "seal/reference",
                 "R-1",
                 "seal/user",
@@ -361,16 +361,23 @@ class SealTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "S110: a reader asks only the key store whether a subject is erased",
-      withExceptions = AssertionError.class)
   void aRestoredKeyStoreRevivesNothingBeforeItsSweep() throws Exception {
-    UUID person = stores.addParty("Ann");
+    List<UUID> people = Stream.generate(() -> stores.addParty("Flo")).limit(3).toList();
     stores.postgres.backUp();
-    erasures.erase(person, "R-1", "u");
+    UUID newer = stores.addParty("Flo");
+    erasures.erase(newer, "R-1", "u");
+    erasures.erase(people.get(0), "R-2", "u");
+    erasures.erase(people.get(1), "R-3", "u");
+    erasures.cancel(people.get(1), "R-3", "u");
     erasures.sweep();
+    erasures.erase(people.get(2), "R-4", "u");
     stores.postgres.restore();
-    assertThat(stores.name(person)).isEqualTo(new Erased());
+
+    assertThat(people.stream().map(stores::name)).hasToString("[[erased], Flo, [erased]]");
+    assertThat(found(varve.db(), "Flo")).containsExactly(people.get(1));
+    for (UUID erased : List.of(people.get(0), people.get(2), newer)) {
+      fails(ErrorCode.FORBIDDEN, "is erased", () -> seal.seal(erased, "party/name", "Flo"));
+    }
   }
 
   @Test

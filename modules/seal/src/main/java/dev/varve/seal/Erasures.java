@@ -1,5 +1,6 @@
 package dev.varve.seal;
 
+import dev.varve.api.Database;
 import dev.varve.model.VarveException;
 import dev.varve.seal.Standing.Action;
 import dev.varve.seal.Standing.State;
@@ -95,6 +96,21 @@ public final class Erasures {
     return store.call(KeyStore.SLOW_MS, Scrubber::scrub);
   }
 
+  /**
+   * Returns those subjects that the key store may call live only because it was restored. It needs
+   * no writer, and asks the key store only about subjects that were once erased.
+   */
+  List<UUID> revived(List<UUID> subjects) {
+    Database db = seal.varve.db();
+    return StepFacts.everErased(db, subjects).stream()
+        .filter(subject -> {
+          Set<Step> inVarve = facts().read(db, subject);
+          List<Step> steps = store.call(KeyStore.QUICK_MS, sql -> merged(sql, subject, inVarve));
+          return Standing.of(steps).state() != State.LIVE;
+        })
+        .toList();
+  }
+
   /** Either store may have been restored, so a request is judged by the steps of both. */
   private Standing settle(UUID subject, @Nullable Request request) {
     StepFacts facts = facts();
@@ -116,10 +132,7 @@ public final class Erasures {
     if (sql.rows(lock, row -> row, subject).isEmpty()) {
       throw VarveException.invalid("the key store has no subject " + subject);
     }
-    Set<Step> both = steps(sql, "WHERE subject = ?", subject);
-    both.addAll(inVarve);
-    List<Step> steps = new ArrayList<>(both);
-    steps.sort(Comparator.comparing(Step::at));
+    List<Step> steps = merged(sql, subject, inVarve);
     if (request != null) {
       Instant now = sql.rows("SELECT now()", row -> row.getTimestamp(1).toInstant()).getFirst();
       // Steps keep their order even if the clock goes back.
@@ -143,6 +156,15 @@ public final class Erasures {
 
   private StepFacts facts() {
     return new StepFacts(seal.varve, store.call(KeyStore.QUICK_MS, store::settings));
+  }
+
+  /** Returns a subject's steps in both stores, oldest first. */
+  private static List<Step> merged(Sql sql, UUID subject, Set<Step> inVarve) throws SQLException {
+    Set<Step> both = steps(sql, "WHERE subject = ?", subject);
+    both.addAll(inVarve);
+    List<Step> steps = new ArrayList<>(both);
+    steps.sort(Comparator.comparing(Step::at));
+    return steps;
   }
 
   private static Set<Step> steps(Sql sql, String where, Object... with) throws SQLException {

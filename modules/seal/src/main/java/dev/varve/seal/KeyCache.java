@@ -8,10 +8,12 @@ import com.github.benmanes.caffeine.cache.Scheduler;
 import dev.varve.model.Bytes;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +56,7 @@ final class KeyCache {
     }
   }
 
-  private final KeyStore store;
+  private final Function<Set<UUID>, List<KeyStore.Entry>> source;
   private final LongSupplier clockNs;
   private final Cache<UUID, Held> cache =
       Caffeine.newBuilder()
@@ -63,8 +65,8 @@ final class KeyCache {
           .scheduler(Scheduler.systemScheduler())
           .build();
 
-  KeyCache(KeyStore store, LongSupplier clockNs) {
-    this.store = store;
+  KeyCache(Function<Set<UUID>, List<KeyStore.Entry>> source, LongSupplier clockNs) {
+    this.source = source;
     this.clockNs = clockNs;
   }
 
@@ -77,7 +79,7 @@ final class KeyCache {
   Map<UUID, Held> fetch(Set<UUID> subjects) {
     long askedNs = clockNs.getAsLong();
     Map<UUID, Held> fetched = new HashMap<>();
-    for (var entry : store.call(KeyStore.QUICK_MS, sql -> store.fetch(sql, subjects))) {
+    for (var entry : source.apply(subjects)) {
       fetched.put(entry.subject(), new Held(entry, askedNs, new ConcurrentHashMap<>()));
     }
     cache.putAll(fetched);

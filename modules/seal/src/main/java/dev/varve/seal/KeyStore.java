@@ -120,10 +120,14 @@ record KeyStore(DataSource source, Key master, UUID origin) {
     byte[] fresh = master.seal(subject, SUBJECT_KEY, Random.randBytes(Key.BYTES));
     List<Entry> live = sql.rows(TAKE, this::readEntry, subject, fresh);
     if (live.isEmpty()) {
-      throw new VarveException(ErrorCode.FORBIDDEN, subject + " is erased");
+      throw erased(subject);
     }
     sql.run("INSERT INTO varve_seal.hashes VALUES (?, ?) ON CONFLICT DO NOTHING", subject, hash);
     return live.getFirst().seal(attribute, text);
+  }
+
+  static VarveException erased(UUID subject) {
+    return new VarveException(ErrorCode.FORBIDDEN, subject + " is erased");
   }
 
   /** Reads the rows of those subjects that have one, in one round trip. */
@@ -132,11 +136,11 @@ record KeyStore(DataSource source, Key master, UUID origin) {
     return sql.rows(ENTRIES + "WHERE subject = ANY (?)", this::readEntry, array);
   }
 
-  /** Returns a text as it was sealed for each subject that has had it, and is not erased. */
-  List<byte[]> sealedAs(Sql sql, int attribute, String text) throws SQLException {
+  /** Reads the rows of the subjects that have had a text. */
+  List<Entry> holders(Sql sql, int attribute, String text) throws SQLException {
     return sql.rows(
-        ENTRIES + "JOIN varve_seal.hashes USING (subject) WHERE hash = ? AND state = 'LIVE'",
-        row -> readEntry(row).seal(attribute, text),
+        ENTRIES + "JOIN varve_seal.hashes USING (subject) WHERE hash = ?",
+        this::readEntry,
         (Object) settings(sql).hash(attribute, text));
   }
 

@@ -7,7 +7,9 @@ import dev.varve.model.Bytes;
 import dev.varve.model.Keyword;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
+import dev.varve.seal.KeyStore.Entry;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongSupplier;
 import javax.sql.DataSource;
@@ -40,7 +42,7 @@ public final class Seal {
     var lineage = varve.info().lineage();
     UUID origin = lineage.isEmpty() ? varve.info().id() : lineage.getFirst().parent();
     this.store = new KeyStore(keyStore, new Key(masterKey), origin);
-    this.keys = new KeyCache(store, clockNs);
+    this.keys = new KeyCache(this::fetch, clockNs);
   }
 
   /**
@@ -52,6 +54,9 @@ public final class Seal {
    */
   public Bytes seal(UUID subject, String attribute, String text) {
     int id = idOf(varve.db(), attribute);
+    if (!erasures().revived(List.of(subject)).isEmpty()) {
+      throw KeyStore.erased(subject);
+    }
     return Bytes.copyOf(
         store.call(
             KeyStore.QUICK_MS, sql -> sql.transact(tx -> store.seal(tx, subject, id, text))));
@@ -78,13 +83,31 @@ public final class Seal {
    */
   public List<Long> find(Database db, String attribute, String text) {
     int id = idOf(db, attribute);
-    List<byte[]> values = store.call(KeyStore.QUICK_MS, sql -> store.sealedAs(sql, id, text));
+    List<byte[]> values =
+        entries(sql -> store.holders(sql, id, text)).stream()
+            .filter(holder -> !holder.erased())
+            .map(holder -> holder.seal(id, text))
+            .toList();
     String query = "[:find ?e :in $ [?v ...] :where [?e " + Keyword.of(attribute) + " ?v]]";
     return db.query(Found.class, query, values).stream().map(Found::entity).toList();
   }
 
   public Erasures erasures() {
     return new Erasures(this);
+  }
+
+  private List<Entry> fetch(Set<UUID> subjects) {
+    return entries(sql -> store.fetch(sql, subjects));
+  }
+
+  /** Reads rows of the key store, as they will be once it has all of Varve's erasures. */
+  private List<Entry> entries(Sql.Work<Sql, List<Entry>> read) {
+    List<Entry> rows = store.call(KeyStore.QUICK_MS, read);
+    List<UUID> revived =
+        erasures().revived(rows.stream().filter(row -> !row.erased()).map(Entry::subject).toList());
+    return rows.stream()
+        .map(row -> revived.contains(row.subject()) ? new Entry(row.subject(), true, null) : row)
+        .toList();
   }
 
   /** A name may be newer than the value that was read. */

@@ -38,14 +38,32 @@ record StepFacts(Connection varve, KeyStore.Settings settings) {
               [?s :seal/action ?action] [?s :seal/reference ?reference] [?s :seal/user ?user]]\
       """;
 
+  private record Named(UUID subject) {}
+
+  /** Returns those subjects of which there is an erasure, be it cancelled or unsigned. */
+  static List<UUID> everErased(Database db, List<UUID> subjects) {
+    String query =
+        """
+        [:find ?subject :in $ [?subject ...]
+         :where [?s :seal/subject ?subject] [?s :seal/action "ERASE"]]\
+        """;
+    return subjects.isEmpty() || !hasSchema(db)
+        ? List.of()
+        : db.query(Named.class, query, subjects).stream().map(Named::subject).toList();
+  }
+
   /** Returns every acknowledged step of a subject, or with null of all subjects. */
   Set<Step> read(@Nullable UUID subject) {
     Database db = varve.db(Basis.NEWEST.synced());
     // A restore may have gone back to before the schema.
-    if (db.schema().attribute(Keyword.of("seal/signature")) == null) {
+    if (!hasSchema(db)) {
       varve.transact(SCHEMA);
       db = varve.db();
     }
+    return read(db, subject);
+  }
+
+  Set<Step> read(Database db, @Nullable UUID subject) {
     Set<Step> steps = new HashSet<>();
     for (Object found :
         subject == null
@@ -71,6 +89,10 @@ record StepFacts(Connection varve, KeyStore.Settings settings) {
     facts.put("seal/reference", step.reference());
     facts.put("seal/user", step.user());
     varve.transact(TxRequest.of(List.of(facts)).withUser(step.user()));
+  }
+
+  private static boolean hasSchema(Database db) {
+    return db.schema().attribute(Keyword.of("seal/signature")) != null;
   }
 
   private String signature(String text) {
