@@ -93,6 +93,11 @@ final class Freshness implements AutoCloseable {
     return goals.isEmpty() ? trouble : "The log has reached t = " + goals.getLast().reachedT();
   }
 
+  /** Until the log group answers, a peer cannot tell being behind from there being no writer. */
+  CompletableFuture<?> askIfStale() {
+    return staleBecause() == null ? Unit.done() : ask();
+  }
+
   @Override
   public void close() {
     closed = true;

@@ -27,7 +27,6 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.IdRanges;
 import dev.varve.model.Ids;
-import dev.varve.model.Position;
 import dev.varve.model.Schema;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
@@ -456,12 +455,13 @@ public final class Peer implements Connection {
 
   /** Waits a while to reach the end of the log, so that a first read does not start at the root. */
   private void catchUp() {
-    CompletableFuture<Position> reached =
+    CompletableFuture<?> reached =
         tail.read(Ids.FIRST_TRANSACTION, 1)
-            .thenCompose(end -> follower.when(position -> position.t() >= end.end().t()));
+            .thenCompose(end -> follower.when(position -> position.t() >= end.end().t()))
+            .thenCompose(unused -> freshness.askIfStale());
     host.await(
         CompletableFuture.anyOf(
-            reached.exceptionally(unused -> follower.position()), host.delay(CATCH_UP_PATIENCE)));
+            reached.exceptionally(unused -> null), host.delay(CATCH_UP_PATIENCE)));
   }
 
   /** Asks a log member that is in touch with a quorum, and says no if none answers. Blocks. */

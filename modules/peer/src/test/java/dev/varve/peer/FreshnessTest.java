@@ -26,7 +26,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FreshnessTest {
   private static final Address STORAGE = new Address("storage", 1);
@@ -104,10 +103,12 @@ class FreshnessTest {
   }
 
   @Test
-  @ExpectedToFail("C331: until the log group answers, an old settled date counts as being behind")
   void oneThatLacksOnlyAWriterIsNot() {
     held = new Position(reachedT, host.wallMicros() - 15_000_000, true);
+    watchBeside(unused -> true);
+    CompletableFuture<?> asked = freshness.askIfStale();
     world.runFor(Duration.ofMillis(100));
+    assertThat(asked).isCompleted();
     assertThat(freshness.staleBecause()).isNull();
   }
 

@@ -24,6 +24,10 @@ class FreshnessTest {
           assertThat(status(stage).isStale()).isFalse();
           assertThat(status(stage).basisAge()).isLessThan(Duration.ofSeconds(3));
           assertThat(stage.answers("p1", Basis.NEWEST)).isTrue();
+
+          stage.rig.start("p1");
+          stage.until(() -> stage.rig.isConnected("p1"));
+          assertThat(status(stage).isStale()).as("one that starts meanwhile").isFalse();
         });
   }
 
