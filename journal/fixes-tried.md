@@ -142,12 +142,6 @@ The staged test of [C358](bugs/C358-zone-plant-caught-by-luck.md) is stricter th
 
 `ExchangeTest` now repeats a call whose line broke, which the product did for it. A trap or a figure with an unknown name does nothing in the simulation, and says nothing. Every other name of a relay's call or a deleted metric was checked against the code.
 
-## Open bugs with no test
-
-| | What happens |
-| --- | --- |
-| | A few valid SQL statements are refused under a misleading SQLSTATE |
-
 ## Leads
 
 None has a number, since none was repeated with a control.

@@ -29,7 +29,7 @@ Seeds 4 to 9 ran on the mended engine. All 8,434 tables equalled the record. Of 
 | The manual's first examples gave no rows on the demo | psql | Fixed |
 | `to_char(date '9999-12-31' + 1, 'YYYY')` gives `+10000`, where PostgreSQL gives `10000` | The model, four times in 60,000 queries | Mended after the trial, with a recorded case |
 | Zones before 1970, sums of floats that cancel, and a few statements that PostgreSQL refuses | Written cases | Stated in the manual |
-| A window in the order of `DISTINCT ON`, a date of before year 1 or after 9999 read from text, and `'abc'::bytea` are refused with codes that blame the caller | The model | Left |
+| A window in the order of `DISTINCT ON`, a date of before year 1 or after 9999 read from text, and `'abc'::bytea` are refused with codes that blame the caller | The model | `0A000` now, as is any text that PostgreSQL might read and Varve does not. A parser of a part of the grammar cannot tell a mistake from the rest of it, so `42601` now says that it may be either. `RefusalsTest` holds 110 odd statements that PostgreSQL accepts to this |
 | `IN` with 45,000 constants takes 7 s of processor time on 20 rows, and overran a timeout of 4 s by 3. With 5,000 it takes 0.16 s | Written cases | [Mended later](sql-speed.md#the-time-limit) |
 
 ## What held

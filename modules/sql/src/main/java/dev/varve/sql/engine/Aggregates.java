@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.h2.value.Value;
@@ -64,17 +65,27 @@ final class Aggregates {
 
   /** Tells whether an expression makes its SELECT group rows. */
   static boolean areIn(Expr expression) {
+    return has(
+        expression, call -> call.options().over() == null && AGGREGATES.contains(call.name()));
+  }
+
+  static boolean hasWindow(Expr expression) {
+    return has(expression, call -> call.options().over() != null);
+  }
+
+  private static boolean has(Expr expression, Predicate<Call> wanted) {
     return switch (expression) {
-      case Cast cast -> areIn(cast.value());
-      case Syntax.Subquery subquery -> subquery.operand() != null && areIn(subquery.operand());
+      case Cast cast -> has(cast.value(), wanted);
+      case Syntax.Subquery subquery ->
+          subquery.operand() != null && has(subquery.operand(), wanted);
       case Call call -> {
         Window over = call.options().over();
         Stream<Expr> keys =
             over == null
                 ? Stream.of()
                 : Stream.concat(over.partition().stream(), over.order().stream().map(Order::key));
-        yield (over == null && AGGREGATES.contains(call.name()))
-            || Stream.concat(call.arguments().stream(), keys).anyMatch(Aggregates::areIn);
+        yield wanted.test(call)
+            || Stream.concat(call.arguments().stream(), keys).anyMatch(one -> has(one, wanted));
       }
       default -> false;
     };
@@ -120,9 +131,7 @@ final class Aggregates {
     } else if (options.over() == null && scope.groups == null) {
       throw new SqlException("42803", "aggregate functions are not allowed here");
     } else if (options.over() != null && !scope.allowsWindows) {
-      throw new SqlException(
-          "42P20",
-          "window functions are not allowed here, nor in the keys or order of DISTINCT ON");
+      throw new SqlException("42P20", "window functions are not allowed here");
     } else if (options.over() != null && (options.isDistinct() || isText)) {
       throw SqlException.unsupported("DISTINCT or string_agg over a window");
     } else if ((!options.order().isEmpty() && !isText)

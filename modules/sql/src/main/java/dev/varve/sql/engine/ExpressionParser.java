@@ -139,7 +139,9 @@ final class ExpressionParser {
         yield cast;
       }
       default -> {
-        if (level == Level.COMPARISON && in.word(0).matches("any|some|all")) {
+        if (operator.equals("=>")) {
+          throw SqlException.unsupported("an argument by its name");
+        } else if (level == Level.COMPARISON && in.word(0).matches("any|some|all")) {
           String use = operator + (in.next().text().equals("all") ? " ALL" : " ANY");
           if (!in.seesSubquery()) {
             throw SqlException.unsupported("an array");

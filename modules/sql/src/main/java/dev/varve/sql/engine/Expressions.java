@@ -67,7 +67,7 @@ final class Expressions {
       case Call call when Aggregates.serves(call) -> new Aggregates(run, scope, this, call).term();
       case Call call when !call.options().equals(Options.NONE) ->
           throw new SqlException(
-              "42809", call.name() + " is not an aggregate or a window function that Varve has");
+              "42883", call.name() + " is not an aggregate or a window function that Varve has");
       case Call call when call.name().equals("IN") -> in(call.arguments());
       case Call call -> call(call.name(), terms(call.arguments()));
     };

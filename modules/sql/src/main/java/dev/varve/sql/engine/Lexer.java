@@ -13,6 +13,7 @@ public final class Lexer {
       Pattern.compile("[A-Za-z_\\x{80}-\\x{10FFFF}][\\w$\\x{80}-\\x{10FFFF}]*+");
   private static final Pattern NUMBER =
       Pattern.compile("(\\d++\\.?\\d*+|\\.\\d++)([eE][-+]?\\d++)?");
+  private static final Pattern UNICODE = Pattern.compile("[Uu]&['\"]");
   private static final Pattern PARAMETER = Pattern.compile("\\$\\d{1,5}");
 
   /** What a token is. */
@@ -67,6 +68,8 @@ public final class Lexer {
       add(Kind.STRING, quoted('\'', c != '\''), start);
     } else if (c == '"') {
       add(Kind.QUOTED, quoted('"', false), start);
+    } else if (takes(UNICODE)) {
+      throw SqlException.unsupported("a string or name with U&");
     } else if (takes(WORD)) {
       add(Kind.WORD, lowerAscii(sql.substring(start, at)), start);
     } else if (takes(NUMBER) || takes(PARAMETER)) {

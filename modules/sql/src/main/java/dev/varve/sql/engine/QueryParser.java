@@ -216,7 +216,9 @@ final class QueryParser {
     }
     Name name = in.name();
     String schema = in.takes(".") ? name.text() : null;
-    if (schema != null && !schema.equals("public") && !Catalog.SCHEMAS.contains(schema)) {
+    if (schema != null && in.word(1).equals(".")) {
+      throw SqlException.unsupported("a database's name before a table's");
+    } else if (schema != null && !schema.equals("public") && !Catalog.SCHEMAS.contains(schema)) {
       throw new SqlException("3F000", "schema \"%s\" does not exist".formatted(name.text()));
     }
     name = schema != null ? in.label() : name;

@@ -148,6 +148,9 @@ final class Scope {
         throw missing(table);
       }
     }
+    if (table == null && visible.tables.containsKey(column.text())) {
+      throw SqlException.unsupported("a whole row as a value");
+    }
     throw new SqlException("42703", "column \"%s\" does not exist".formatted(column.text()));
   }
 

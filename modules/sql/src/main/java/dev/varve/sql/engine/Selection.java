@@ -255,6 +255,8 @@ final class Selection {
       if (leading.size() < order.size() && !leading.containsAll(on)) {
         throw new SqlException(
             "42P10", "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+      } else if (Stream.concat(on.stream(), sortKeys.stream()).anyMatch(Aggregates::hasWindow)) {
+        throw SqlException.unsupported("a window in the keys or the order of DISTINCT ON");
       }
       Options over = new Options(false, List.of(), null, new Window(on, order, ""));
       return run.term(

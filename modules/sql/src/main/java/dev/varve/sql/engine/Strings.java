@@ -99,8 +99,10 @@ final class Strings {
   }
 
   static String splitPart(String text, String separator, long number, Run run) {
-    if (number < 1) {
-      throw new SqlException("22023", "field position must be greater than zero");
+    if (number < 0) {
+      throw SqlException.unsupported("split_part from the right");
+    } else if (number == 0) {
+      throw new SqlException("22023", "field position must not be zero");
     }
     int start = 0;
     for (long part = 1; ; part++) {

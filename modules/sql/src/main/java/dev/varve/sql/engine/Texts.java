@@ -34,10 +34,10 @@ public final class Texts {
   private static final Pattern HEX = Pattern.compile("\\\\x\\w*");
   private static final Pattern UUID_FORM = Pattern.compile("\\w{8}(-\\w{4}){3}-\\w{12}");
   private static final Pattern TRUTH = Pattern.compile("(?i)t|true|y|yes|on|1|f|false|n|no|off|0");
-  private static final String CLOCK = "\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,6})?)?";
+  private static final String CLOCK = "(?!24:00|.{6}60)\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,6})?)?";
   private static final Pattern MOMENT =
       Pattern.compile(
-          "(\\d{4})-(\\d\\d?)-(\\d\\d?)(?:[ T](%s) ?| |$)(?:(Z|[-+]\\d\\d(?::?\\d\\d|:\\d\\d:\\d\\d)?)|([A-Z][-+\\w/]+))?"
+          "(\\d{4})-(\\d\\d?)-(\\d\\d?)(?:[ T](%s) ?| |$)(?:(Z|[-+]\\d\\d(?::?\\d\\d|:\\d\\d:\\d\\d)?)|((?i:UTC)|[A-Z]\\w+/[-+\\w/]+))?"
               .formatted(CLOCK));
   private static final Pattern SPAN =
       Pattern.compile(
@@ -85,6 +85,10 @@ public final class Texts {
         case INTERVAL -> span(text.toLowerCase(Locale.ROOT));
       };
     } catch (IllegalArgumentException _) {
+      if (text.matches("(?is)" + otherForms(type))) {
+        throw SqlException.unsupported(
+            "%s in the form \"%.100s\"".formatted(type.sqlName(), given));
+      }
       boolean isTime = type.isMoment() || type == SqlType.INTERVAL;
       throw refusal(isTime ? "22007" : "22P02", "invalid input syntax", type, given);
     } catch (ArithmeticException _) {
@@ -92,6 +96,19 @@ public final class Texts {
     } catch (DateTimeException _) {
       throw refusal("22008", "date/time field value out of range", type, given);
     }
+  }
+
+  /** Matches what is not read here, and PostgreSQL might read. */
+  private static String otherForms(SqlType type) {
+    return switch (type) {
+      case BOOL -> "tru?|fa|fals?|ye|of";
+      case BYTEA -> "(?!\\\\x\\S*$).*";
+      case NUMERIC, FLOAT4, FLOAT8 -> "[-+]?(nan|inf|infinity)";
+      case UUID -> "[-{}\\p{XDigit}]{32,}";
+      case DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL ->
+          ".*(\\d|now|today|tomorrow|yesterday|epoch|infinity).*";
+      case INT2, INT4, INT8, TEXT -> "(?!)";
+    };
   }
 
   private static SqlException refusal(String state, String what, SqlType type, String text) {
@@ -139,8 +156,10 @@ public final class Texts {
 
   private static Object moment(SqlType type, String text, ZoneId zone) {
     Matcher parts = MOMENT.matcher(text);
-    if (!parts.matches() || text.startsWith("0000")) {
+    if (!parts.matches()) {
       throw new IllegalArgumentException();
+    } else if (text.startsWith("0000")) {
+      throw new DateTimeException("there is no year 0");
     }
     LocalDateTime local =
         LocalDate.of(
@@ -187,7 +206,9 @@ public final class Texts {
         break;
       }
     }
-    if (end != text.length()) {
+    if (end > text.length()) {
+      throw refusal("22007", "a unit is given twice", SqlType.INTERVAL, text);
+    } else if (end < text.length()) {
       throw new IllegalArgumentException();
     }
     return sum;

@@ -196,7 +196,8 @@ public final class Tokens {
     return new SqlException(
         "42601",
         isDone()
-            ? "syntax error at end of input"
-            : "syntax error at or near \"%.100s\"".formatted(peek(0).text()));
+            ? "syntax error, or unsupported syntax, at end of input"
+            : "syntax error, or unsupported syntax, at or near \"%.100s\""
+                .formatted(peek(0).text()));
   }
 }

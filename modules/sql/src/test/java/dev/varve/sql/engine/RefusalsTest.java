@@ -7,9 +7,11 @@ import dev.varve.api.Connection;
 import dev.varve.node.Embedded;
 import dev.varve.sql.engine.Engine.Context;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
@@ -69,6 +71,21 @@ class RefusalsTest {
         "SELECT last_value(_id) OVER (ORDER BY doc) FROM db",
         "SELECT DISTINCT now() - now()");
     refuses("22023", "SELECT now() AT TIME ZONE 'EST'", "SELECT now() AT TIME ZONE '+05'");
+  }
+
+  /** PostgreSQL 15 accepts each of these, so none may be refused as the caller's mistake. */
+  @Test
+  void aValidStatementIsAnsweredOrSaidNotToBeServed() throws Exception {
+    List<String> blamed = new ArrayList<>();
+    for (String sql : Files.readAllLines(Path.of("src/test/resources/valid-in-postgres.txt"))) {
+      SqlException refusal = refusal(sql);
+      if (refusal != null
+          && !refusal.state().matches("0A000|42883")
+          && !(refusal.state().equals("42601") && refusal.getMessage().contains("unsupported"))) {
+        blamed.add(sql + ": " + refusal.state() + " " + refusal.getMessage());
+      }
+    }
+    assertThat(blamed).isEmpty();
   }
 
   @Test
