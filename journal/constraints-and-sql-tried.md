@@ -5,7 +5,7 @@ A model that had not written them built two checks from the manual alone, and re
 
 | Find | How |
 | --- | --- |
-| [W313](bugs/W313-a-constraint-dropped-in-other-words.md): retracting a constraint in other words dropped nothing | About 90 transactions written by hand, on odd types, renames and composites |
+| [W313](bugs/W313-a-constraint-dropped-in-other-words.md): retracting a constraint in other words dropped nothing | About 90 transactions that a model wrote one by one, on odd types, renames and composites |
 | [W314](bugs/W314-rows-told-apart-after-conversion.md): `DISTINCT` beside a float lost rows | 65 queries written after reading the sorting code |
 
 Both are fixed. The random checks found neither: they renamed nothing, dropped bounds without a value, and drew no sets. No leak was found.
@@ -43,7 +43,7 @@ The model was wrong four times:
 
 The last two are meant, and the manual now says so.
 
-It does not cover lookup refs, upserts, functions, components under a policy, or an attribute so large that its survey takes long. Lists of idents, renames and composites were tried only by hand.
+It does not cover lookup refs, upserts, functions, components under a policy, or an attribute so large that its survey takes long. Lists of idents, renames and composites were tried only in written cases.
 An empty list, and a minimum above the maximum, are accepted. The attribute can then have no value.
 
 ## The new functions

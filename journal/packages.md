@@ -6,7 +6,7 @@ and many classes had names that only their authors knew.
 ## How
 
 A script did the moves, from the compiler's own table of who refers to what. It took a list of packages, lowest first, and printed each reference that pointed upwards.
-Those were mended by hand. It then moved the classes, and made public only what was used across a new border.
+Those were mended one by one. It then moved the classes, and made public only what was used across a new border.
 
 The first step moved or renamed 347 classes, tests included. **Its cost is that 755 declarations became public** which had been private to their package.
 The manual's API is still only `dev.varve.api` and the few classes that it names.

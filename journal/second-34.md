@@ -84,5 +84,5 @@ It took 4.3 s to count enough repeats, 1.5 s to open the runs and 0.8 s to hand 
 
 ## Java 21
 
-The tests were compiled for it by hand, with previews on. `RandomPullTest`, `RandomHistoryTest`, `PullTest` and `FamilyTreeTest` passed with 100 seeds.
+The tests were compiled for it outside the build, with previews on. `RandomPullTest`, `RandomHistoryTest`, `PullTest` and `FamilyTreeTest` passed with 100 seeds.
 A driver on Java 21 read and wrote through a relay for 40 s with every value checked, and the audit passed. The tests of policies and forks need a node in the same process, and ran only on 25.

@@ -1,7 +1,7 @@
 # Proving the upgrade to 0.5.0
 
 The manual promises that a rolling upgrade fails no read, and that every released format opens. The first rested on
-[one trial by hand](search-and-upgrade-tried.md). The second rested on fixtures that were written 33 to 206 commits before their releases.
+[one unscripted trial](search-and-upgrade-tried.md). The second rested on fixtures that were written 33 to 206 commits before their releases.
 
 ## The rolling upgrade
 
@@ -29,7 +29,7 @@ The lane is named, and not in CI, because it takes over four minutes and needs t
 
 Each released commit was built, and its own `FixtureMaker` run. Their four fixtures open unchanged.
 
-Earlier cluster fixtures were made by hand. That of 0.5.0 comes from `make_cluster_fixture.py`, so the next release can repeat it. Two things were not as guessed:
+Earlier cluster fixtures were made with no script. That of 0.5.0 comes from `make_cluster_fixture.py`, so the next release can repeat it. Two things were not as guessed:
 
 - 1,200 small refusals made no table of keys, and left 3 MB in each member's journal. The script now sends refusals of random text until a table appears.
 - Nodes fetch a live provider's keys as they start. So the fixture's provider is revoked, which stores the same line and makes no call.

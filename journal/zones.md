@@ -93,7 +93,7 @@ It broke no promise in 36,379 transactions. It reports stops of 0.4 s or more.
 A killed process refuses connections, so a standby takes over at once. A real zone falls silent, as in the third row.
 
 The longest stop of that run came before any fault: 2.46 s on the HTTP peer, nine seconds after the first writer took over. The embedded peers stopped for at most 0.63 s then. It was not traced.
-A zone that was emptied by hand on starved cores once left no writer for over 10 s. Neither run showed that, and it was not traced either.
+A zone that was emptied outside the harness on starved cores once left no writer for over 10 s. Neither run showed that, and it was not traced either.
 
 ## Not done
 

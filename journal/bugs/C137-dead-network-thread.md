@@ -37,4 +37,4 @@ None measured. The looks at the log's end now start once a second, where they st
 
 ## Tests
 
-`FullHeapTest`, and `WriterClientRaceTest.writesAreSentAfterOneRanOutOfMemory`. They throw the error by hand. Four of the five were seen to fail with their part of the fix taken out.
+`FullHeapTest`, and `WriterClientRaceTest.writesAreSentAfterOneRanOutOfMemory`. They throw the error themselves. Four of the five were seen to fail with their part of the fix taken out.

@@ -2,7 +2,7 @@
 
 ## Found by
 
-Trying constraints by hand, from the manual. It was never released.
+A model that tried constraints from the manual. It was never released.
 
 ## How it showed
 

@@ -41,7 +41,7 @@ public final class Hot {
           }));
           for (Thread t : threads) t.join();
           System.out.printf("%s %d us, %.3f ranges (%d); ", kind, (fleet.processorTimes().get("relay-1").toNanos() - before) / 1000 / count.sum(), (fleet.metrics(relay).join().get("varve_segment_client_ranges_total") - ranges) / count.sum(), count.sum());
-          if (round == 3) ap(pid, "stop,collapsed,file=/work/scratch/lists/" + kind + ".prof");
+          if (round == 3) ap(pid, "stop,collapsed,file=" + java.nio.file.Path.of(kind).toAbsolutePath() + ".prof");
         }
         System.out.println();
       }
@@ -49,6 +49,6 @@ public final class Hot {
     System.exit(0);
   }
   static void ap(String pid, String what) throws Exception {
-    new ProcessBuilder("jcmd", pid, "JVMTI.agent_load", "/work/scratch/cold/ap/linux-x64/libasyncProfiler.so", '"' + what + '"').start().waitFor();
+    new ProcessBuilder("jcmd", pid, "JVMTI.agent_load", System.getenv("ASYNC_PROFILER_LIBRARY"), '"' + what + '"').start().waitFor();
   }
 }

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Deletes parties of many refs, one after another, and prints how long other writes stopped.
 
-    PYTHONPATH=../shared/checks deletions.py REFS PARTIES [hot]
+    PYTHONPATH=testing/checks deletions.py REFS PARTIES [hot]
 
 With "hot", the other writes add refs to the party that is being deleted.
 """
