@@ -75,6 +75,7 @@ public final class WriterTerm {
   private final ImportSessions loads = new ImportSessions();
   private final LongConsumer replyNs;
   private final LongAdder notAdmitted;
+  private final BorrowedTime borrowed;
   private final PreparationLimiter planning;
   private final PreparationLimiter fetching;
 
@@ -101,6 +102,7 @@ public final class WriterTerm {
       TransactorConfig config) {
     this.host = host;
     this.epoch = epoch;
+    this.borrowed = new BorrowedTime(host::nowNs);
     this.planning =
         new PreparationLimiter(
             PREPARED_AT_ONCE, PREPARED_AT_ONCE, host::nowNs, isAlmostWarm, () -> false);
@@ -472,7 +474,7 @@ public final class WriterTerm {
       return;
     }
     try {
-      if (!prepareHere(attempt)) {
+      if (!borrowed.run(() -> prepareHere(attempt))) {
         pass(planning, attempt, () -> plan(attempt));
       }
     } catch (RuntimeException | Error e) {
