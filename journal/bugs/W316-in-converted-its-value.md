@@ -15,12 +15,14 @@ It also took only constants for the list. PostgreSQL takes every item that names
 
 ## Fix
 
-`IN` follows both rules, and shares the choice of a type with `=`.
+A list of constants follows PostgreSQL's rule, and shares the choice of a type with `=`. Any other list is compared item by item, and is refused if a conversion could depend on which items PostgreSQL takes together.
+
+The first fix followed its test for an item that names a column. That still differed for a column in `OVER`, and for a subquery that is a group's key.
 
 ## Cost
 
-None.
+A list with a column or a subquery in it may need a cast, if it mixes floats with other numbers, or dates with times.
 
 ## Tests
 
-Four queries in `like-postgres.txt`.
+Two queries in `like-postgres.txt`, and five in `RefusalsTest`.

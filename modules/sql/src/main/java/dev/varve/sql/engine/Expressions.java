@@ -12,13 +12,12 @@ import dev.varve.sql.engine.Syntax.Parameter;
 import dev.varve.sql.engine.Syntax.Reference;
 import dev.varve.sql.engine.Syntax.Resolved;
 import dev.varve.sql.engine.Syntax.Subquery;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.h2.value.Value;
 
 /** Gives the expressions of one SELECT their types, by PostgreSQL's rules, and translates them. */
@@ -51,7 +50,6 @@ final class Expressions {
         expression instanceof Call || expression instanceof Cast || expression instanceof Subquery;
     Term key = groups != null && isComputed ? groups.key(scope.resolve(expression)) : null;
     if (key != null) {
-      scope.ownUses += key.constant() == null ? 1 : 0;
       return key;
     }
     return switch (expression) {
@@ -68,7 +66,6 @@ final class Expressions {
       case Call call when !call.options().equals(Options.NONE) ->
           throw new SqlException(
               "42883", call.name() + " is not an aggregate or a window function that Varve has");
-      case Call call when call.name().equals("IN") -> in(call.arguments());
       case Call call -> call(call.name(), terms(call.arguments()));
     };
   }
@@ -94,6 +91,7 @@ final class Expressions {
       case "IS NULL" -> run.term(BOOL, "%s IS NULL", arguments.getFirst());
       case "=", "<>", "<", "<=", ">", ">=", "IS DISTINCT FROM" ->
           compare(arguments.get(0), name, arguments.get(1));
+      case "IN" -> in(arguments);
       case "CASE" -> choice(arguments);
       case "||" -> Functions.call(run, name, concatenated(arguments));
       case "coalesce", "greatest", "least", "nullif", "concat" -> ofAnyType(name, arguments);
@@ -115,39 +113,29 @@ final class Expressions {
   }
 
   /**
-   * PostgreSQL gives one type to the items that name no column of this SELECT, if there are
-   * several. The value is then compared with each item as by {@code =}.
+   * PostgreSQL gives a list of constants one type, and then compares as {@code =} does. It may take
+   * other items for constants too, so with those no conversion may depend on which it takes.
    */
-  private Term in(List<Expr> all) {
-    Term value = term(all.getFirst());
-    List<Term> listed = new ArrayList<>();
-    List<Term> tests = new ArrayList<>();
-    for (Expr each : all.subList(1, all.size())) {
-      int ownUses = scope.ownUses;
-      Term item = term(each);
-      if (scope.ownUses == ownUses) {
-        listed.add(item);
-      } else {
-        tests.add(compare(value, "=", item));
+  private Term in(List<Term> all) {
+    Term value = all.getFirst();
+    List<Term> items = all.subList(1, all.size());
+    SqlType type = Casts.widest(all);
+    if (items.size() > 1
+        && type != null
+        && items.stream().allMatch(item -> item.constant() != null)) {
+      SqlType compared = Casts.comparedAs(value, "=", run.casts.cast(items.getFirst(), type));
+      UnaryOperator<Term> alike = each -> run.casts.ordered(run.casts.cast(each, compared));
+      List<Term> list = items.stream().map(each -> run.casts.cast(each, type)).map(alike).toList();
+      return run.term(BOOL, "%s IN (%s)", sought(alike.apply(value)), join(list, ", "));
+    }
+    for (Term item : items) {
+      SqlType compared = Casts.comparedAs(value, "=", item);
+      boolean isExact = type != null && type.isNumber() && !type.isFloat() && compared.isNumber();
+      if (items.size() > 1 && compared != type && !isExact) {
+        throw SqlException.unsupported("IN with several types, unless its items are constants,");
       }
     }
-    SqlType type = Casts.widest(Stream.concat(Stream.of(value), listed.stream()).toList());
-    List<Term> constants = new ArrayList<>();
-    for (Term item : listed) {
-      Term alike = type == null || listed.size() == 1 ? item : run.casts.cast(item, type);
-      if (type == null || listed.size() == 1 || alike.constant() == null) {
-        tests.add(compare(value, "=", alike));
-      } else {
-        constants.add(alike);
-      }
-    }
-    if (!constants.isEmpty()) {
-      SqlType compared = Casts.comparedAs(value, "=", constants.getFirst());
-      constants.replaceAll(each -> run.casts.ordered(run.casts.cast(each, compared)));
-      Term left = sought(run.casts.ordered(run.casts.cast(value, compared)));
-      tests.addFirst(run.term(BOOL, "%s IN (%s)", left, join(constants, ", ")));
-    }
-    return call("OR", tests);
+    return call("OR", items.stream().map(item -> compare(value, "=", item)).toList());
   }
 
   /** Lets H2 look each value of an IN up, if there is an index. Otherwise one scan does better. */
