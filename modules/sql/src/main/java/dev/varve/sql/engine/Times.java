@@ -15,6 +15,7 @@ import java.time.temporal.ChronoUnit;
 import java.time.temporal.IsoFields;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class Times {
   static final long HOUR_MICROS = 3_600_000_000L;
   private static final long DAY_MICROS = 24 * HOUR_MICROS;
+
+  private static final Set<String> BELOW_A_DAY = Set.of("hour", "minute", "second");
 
   /** A field, quoted text, or a character that stands for itself. */
   private static final Pattern TEMPLATE =
@@ -124,7 +127,7 @@ final class Times {
   static Instant truncate(String unit, Instant instant, ZoneId zone) {
     OffsetDateTime there = OffsetDateTime.ofInstant(instant, zone);
     LocalDateTime start = truncate(unit, there.toLocalDateTime());
-    return unit.matches("(?i)hour|minute|second")
+    return BELOW_A_DAY.contains(unit.toLowerCase(Locale.ROOT))
         ? start.toInstant(there.getOffset())
         : instant(start, zone);
   }
