@@ -193,6 +193,10 @@ public final class Rig {
       return world.await(send(key, operations));
     }
 
+    public void commitAsAdmin(String key, String operations) {
+      world.await(send(admin, key, operations, null));
+    }
+
     public <R> CompletableFuture<R> ask(Rpc<Unit, R> rpc) {
       return admin.network().call(address, rpc, Unit.UNIT, Duration.ofSeconds(20));
     }

@@ -32,10 +32,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A standby's database, which plays the writer's part for each transaction that arrives. It makes
@@ -73,6 +75,9 @@ final class StandbyWarmer implements LiveDb {
   private long secondNs;
   private int inSecond;
 
+  /** Those that the rules refuse count too, or a load whose plays all fail would never let up. */
+  private long plays;
+
   StandbyWarmer(Host host, CurrentValueCache live, TxRules rules, BooleanSupplier isWarm) {
     this.host = host;
     this.live = live;
@@ -90,6 +95,7 @@ final class StandbyWarmer implements LiveDb {
     long firstNew = Ids.of(live.latest().nextFamily(), 0);
     live.append(frame);
     if (isWarm.getAsBoolean() && isWorthPlaying(frame) && playing.get() < MOST_AT_ONCE && isDue()) {
+      plays++;
       playing.incrementAndGet();
       host.spawn(() -> play(frame, firstNew))
           .thenAccept(applied -> played.add(applied ? 1 : 0))
@@ -103,8 +109,7 @@ final class StandbyWarmer implements LiveDb {
       secondNs = nowNs;
       inSecond = 0;
     }
-    return inSecond++
-        < (played.sum() < PLAYS_TO_COMPILE ? MOST_IN_A_SECOND : IN_A_SECOND_ONCE_COMPILED);
+    return inSecond++ < (plays < PLAYS_TO_COMPILE ? MOST_IN_A_SECOND : IN_A_SECOND_ONCE_COMPILED);
   }
 
   static boolean isWorthPlaying(Frame frame) {
@@ -182,13 +187,25 @@ final class StandbyWarmer implements LiveDb {
                 : List.of("db/cas", entity, name, next.v(), value));
       } else if (datom.added() && attribute.many()) {
         data.add(List.of("db/add", entity, name, value));
-      } else if (datom.added() && (!attribute.isUnique() || value instanceof String)) {
-        maps.computeIfAbsent(datom.e(), _ -> new TreeMap<>(Map.of("db/id", entity)))
-            .put(name, attribute.isUnique() ? value + " again" : value);
+      } else if (datom.added()) {
+        Object given = attribute.isUnique() ? another(value) : value;
+        if (given != null) {
+          maps.computeIfAbsent(datom.e(), _ -> new TreeMap<>(Map.of("db/id", entity)))
+              .put(name, given);
+        }
       }
     }
     data.addAll(maps.values());
     return TxRequest.of(data).withKey("understudy " + frame.t());
+  }
+
+  /** Returns a key that is not taken, if it can. A constraint may need the entity to have one. */
+  private static @Nullable Object another(Object key) {
+    return switch (key) {
+      case String text -> text + " again";
+      case UUID id -> new UUID(~id.getMostSignificantBits(), id.getLeastSignificantBits());
+      default -> null;
+    };
   }
 
   private Object name(long e, Schema schema) {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,6 +36,27 @@ class WarmUpTest {
     }
     assertThat(fresh.figure("present_loads")).isEqualTo(loads);
     assertThat(rig.outcome(fresh.send("stale", SWAP.formatted(0, 1, 3)))).isEqualTo("cas");
+  }
+
+  @Test
+  void aStandbyPlaysATransactionWhoseConstraintNeedsItsKey() {
+    Rig rig = written(false);
+    Rig.Node standby = rig.restart("b");
+    awaitWarm(rig, standby);
+    rig.a.commitAsAdmin("enable", "[:db/enableConstraints]");
+    rig.a.commit(
+        "define",
+        "{:db/ident :note/key :db/valueType :uuid :db/cardinality :one :db/unique :identity}");
+    rig.a.commitAsAdmin("declare", "{:db/id :claim/notes :db.attr/targetHas :note/key}");
+    rig.run(1000);
+    long before = standby.figure("transactor_understudied");
+
+    rig.a.commit(
+        "note",
+        "{:claim/number \"C1\" :claim/notes [{:note/key #uuid \"%s\" :claim/text \"x\"}]}"
+            .formatted(new UUID(1, 2)));
+    rig.run(1000);
+    assertThat(standby.figure("transactor_understudied")).isEqualTo(before + 1);
   }
 
   @Test
