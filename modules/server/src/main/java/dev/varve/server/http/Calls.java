@@ -120,6 +120,9 @@ public final class Calls {
       call.mayReply().get();
       return response;
     } catch (ExecutionException | InterruptedException e) {
+      if (e instanceof InterruptedException) {
+        Thread.currentThread().interrupt();
+      }
       response.body().close();
       throw VarveException.from(Objects.requireNonNullElse(e.getCause(), e));
     }
