@@ -182,6 +182,8 @@ def dry_run_and_import(findings: Findings, nodes: Cluster, record: Record, seed:
         if any("new" in op or op[0] == "db/retractEntity" for op in ops) and len(state.entities()) < 4:
             continue
         change = Change.of(state, ops)
+        if not change.after().entities():  # Then nothing more could be drawn.
+            continue
         lines.append(ops)
         if model.admin_verdicts(change) == {SAVED}:
             state = change.after()
