@@ -104,6 +104,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | [What a relay's read costs](relay-cost.md) | The profile of a mixed read, one small gain, and the changes that showed none |
 | [A relay's threads and its collector](relay-loops.md) | Loops for claims, the wait for a core that they left, fewer collections, and an idle relay's compiled code |
 | [A relay's stops](relay-stops.md) | A heap that grew under load, and a silence every 5.2 s |
+| [A relay killed, or at half speed](hurt-relays.md) | What the slow reads wait for, a quicker balancer that showed no gain, and a flat profile |
 | [Cheaper histories, dates and lists](relay-lists.md) | Stamps in memory, rows against layers, a giant's first page, and what is left of a relay's cost |
 | [Lists and histories at full size](long-lists.md) | What a relay asked of storage, every stamp in memory, a roster for each long list, and what is left |
 | [A layer's bytes](layer-bytes.md) | Why a read is twice as large at full size, eleven forms for a claim, and why half was not reached |

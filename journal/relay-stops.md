@@ -27,6 +27,7 @@ After five minutes ZGC gives back what it has not used, so a change of load star
 | Any node of `varve up` | As before | They share a machine with other work |
 
 The price is a relay's start. A bare JVM with 3.6 GB took 2.6 s, and 4.5 if it also touched each page, which was not kept: a first touch delays only its own thread, by microseconds.
+When all relays restart at once, their peers are without them for that much longer, which was not timed. `bin/bench run` gives its relays a small first heap of its own, so its figures do not show this change.
 Growing the heap from Java in the background was not built, since it would hold the same lock.
 
 **What keeping the heap gains for commits was not measured.** A heap that has reached its size has no more such stops, but one that is still growing has.
