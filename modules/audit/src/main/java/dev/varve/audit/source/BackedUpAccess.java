@@ -20,7 +20,6 @@ import java.util.stream.Stream;
 public record BackedUpAccess(AccessList list, List<String> replacements) {
   public static final BackedUpAccess NONE = new BackedUpAccess(AccessList.EMPTY, List.of());
 
-  private static final Predicate<String> PROVIDER = Pattern.compile("[?&]issuer=").asPredicate();
   public static final Predicate<String> READMISSION = Pattern.compile("[?&]since=").asPredicate();
 
   /**
@@ -35,7 +34,9 @@ public record BackedUpAccess(AccessList list, List<String> replacements) {
 
   public static BackedUpAccess of(AccessList all, RefReader.Ref replacements) {
     Stream<String> providers =
-        all.tokens().stream().filter(PROVIDER).map(line -> line.replaceFirst(" \\w+$", NO_HASH));
+        all.tokens().stream()
+            .filter(BackedUpAccess::isProvider)
+            .map(line -> line.replaceFirst(" \\w+$", NO_HASH));
     return new BackedUpAccess(
         new AccessList(
             all.tokens().stream()
@@ -49,13 +50,18 @@ public record BackedUpAccess(AccessList list, List<String> replacements) {
   /** Keeps only the providers' names of a list. */
   public static BackedUpAccess namesIn(AccessList all, RefReader.Ref replacements) {
     return of(
-        new AccessList(all.withTokens(PROVIDER).tokens(), List.of(), List.of()), replacements);
+        new AccessList(all.withTokens(BackedUpAccess::isProvider).tokens(), List.of(), List.of()),
+        replacements);
   }
 
   public BackedUpAccess merge(BackedUpAccess other) {
     return new BackedUpAccess(
         list.merge(other.list),
         Stream.concat(replacements.stream(), other.replacements.stream()).distinct().toList());
+  }
+
+  private static boolean isProvider(String line) {
+    return line.contains("?issuer=") || line.contains("&issuer=");
   }
 
   boolean covers(BackedUpAccess other) {

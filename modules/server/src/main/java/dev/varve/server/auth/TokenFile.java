@@ -10,9 +10,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A file of bearer tokens.
@@ -27,10 +28,10 @@ public final class TokenFile {
 
   private record Parsed(String text, List<String> tokens) {}
 
-  private final Path path;
+  /** Nodes read a file several times a second, and a command many times. It seldom changes. */
+  private static final Map<Path, Parsed> LAST = new ConcurrentHashMap<>();
 
-  /** Nodes read the file several times a second, and it seldom changes. */
-  private volatile @Nullable Parsed last;
+  private final Path path;
 
   public TokenFile(Path path) {
     this.path = path;
@@ -50,10 +51,10 @@ public final class TokenFile {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    Parsed known = last;
+    Parsed known = LAST.get(path);
     if (known == null || !known.text.equals(text)) {
       known = new Parsed(text, parse(text.lines().toList()));
-      last = known;
+      LAST.put(path, known);
     }
     return known.tokens;
   }

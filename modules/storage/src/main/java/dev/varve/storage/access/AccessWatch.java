@@ -296,7 +296,6 @@ public final class AccessWatch implements RevokedTokens {
     List<AccessList> lists = new ArrayList<>(newer.stream().map(AccessList::of).toList());
     lists.forEach(this::revoke);
     Stream.ofNullable(list).forEach(lists::add);
-    List<String> lines = lists.stream().flatMap(one -> one.tokens().stream()).toList();
     CompletableFuture<Boolean> recalled =
         isReliable(answers)
             ? recall.after(
@@ -305,7 +304,7 @@ public final class AccessWatch implements RevokedTokens {
     return lists.isEmpty()
         ? recalled
         : recalled.thenCompose(
-            reliable -> sealed.lookUp(lines, revocations()).thenApply(unused -> reliable));
+            reliable -> sealed.lookUp(lists, revocations()).thenApply(unused -> reliable));
   }
 
   private void ask(Cluster.Node node) {

@@ -22,6 +22,9 @@ final class SealedLines {
   private volatile boolean required;
   private volatile boolean seen;
 
+  /** The last list whose lines were all sealed. It is asked about every second, and may be long. */
+  private volatile AccessList whollySealed = AccessList.EMPTY;
+
   /** Takes no authority if every line is to count. */
   SealedLines(
       TailClient tail, UUID database, Revocations revoked, @Nullable X509Certificate authority) {
@@ -43,17 +46,26 @@ final class SealedLines {
   }
 
   AccessList filter(AccessList list) {
-    return list.withTokens(this::has);
+    return !required || hasAll(list) ? list : list.withTokens(this::has);
   }
 
-  /** Asks the log group for the seal, unless it knows all these lines. It never fails. */
-  CompletableFuture<Unit> lookUp(List<String> lines, AccessList revocations) {
+  @SuppressWarnings("ReferenceEquality")
+  private boolean hasAll(AccessList list) {
+    if (list != whollySealed && !sealed.containsAll(list.tokens())) {
+      return false;
+    }
+    whollySealed = list;
+    return true;
+  }
+
+  /** Asks the log group for the seal, unless it knows all their lines. It never fails. */
+  CompletableFuture<Unit> lookUp(List<AccessList> lists, AccessList revocations) {
     X509Certificate trusted = authority;
     if (trusted == null || !(required || Seal.isRequired(trusted, revocations))) {
       return Unit.done();
     }
     // It starts to check only after it has looked, or it would refuse signed lines meanwhile.
-    return (seen && sealed.containsAll(lines) ? Unit.done() : fetch(trusted))
+    return (seen && lists.stream().allMatch(this::hasAll) ? Unit.done() : fetch(trusted))
         .thenApply(done -> {
           required = true;
           return done;
