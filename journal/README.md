@@ -11,11 +11,11 @@ Start with these. The sections below list every entry, with the trials and the d
 
 | Part | Entries |
 | --- | --- |
-| The main job | [Where the time goes](where-the-time-goes.md), [the short path](short-path.md), [one walker](one-walker.md), [one rule for a slow source](one-rule-for-a-slow-source.md), [a relay's cache](relay-cache.md), [its threads](relay-loops.md) and [its lists](relay-lists.md) |
-| Writing | [Log replication](log-replication.md), [limiting growth](growth-limit.md), [the pipeline](transactor-pipeline.md), [the writer's present](present.md), [final refusals](final-refusals.md) [without words](refusals-without-words.md), [takeovers](takeovers.md), [bulk import](bulk-import.md) |
+| The main job | [Where the time goes](where-the-time-goes.md), [the short path](short-path.md), [one walker](one-walker.md), [one rule for a slow source](one-rule-for-a-slow-source.md), [a fault is not overload](a-fault-is-not-overload.md), [a relay's cache](relay-cache.md), [its threads](relay-loops.md) and [its lists](relay-lists.md) |
+| Writing | [Log replication](log-replication.md), [limiting growth](growth-limit.md), [the pipeline](transactor-pipeline.md), [the writer's present](present.md), [final refusals](final-refusals.md) [without words](refusals-without-words.md), [the serial stage](serial-stage.md), [constraints](constraints.md), [takeovers](takeovers.md), [bulk import](bulk-import.md), [CSV](csv.md) |
 | Storing | [The format of runs](run-format.md), [runs or one tree](one-tree.md), [the sealed log](sealed-log.md), [segment placement](segment-placement.md), [zones](zones.md) |
-| Asking | [Datalog](datalog.md), [the entity type](entity-type.md), [reports](reports.md), [SQL's engine](sql-engine.md) |
-| Proving and guarding | [Tamper evidence](tamper-evidence.md), [whole exports](whole-exports.md), [rights](rights.md), [backup](backup.md), [forks](forks.md) |
+| Asking | [Datalog](datalog.md), [the entity type](entity-type.md), [reports](reports.md), [SQL's engine](sql-engine.md) and [its port](sql-port.md) |
+| Proving and guarding | [Tamper evidence](tamper-evidence.md), [whole exports](whole-exports.md), [rights](rights.md), [erasure](erasure.md), [backup](backup.md), [forks](forks.md) |
 | Testing | [One `Host`](host.md), [simulation](simulation.md), [checking answers](checking-answers.md) |
 
 ## Writing
@@ -41,6 +41,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | [Bulk import](bulk-import.md) | Ordered batches and drafts, sharing the indexing, the collapse of a cold writer, and what limits it now |
 | [The writer's present](present.md) | Keeping current values in place of histories, so that the writer's memory does not follow the store |
 | [Making a refusal final](final-refusals.md) | Tickets, so that no attempt that was held up commits after its key was told of a conflict |
+| [One offer for each request](one-offer.md) | Why the writer no longer infers what a refusal meant from its code |
 | [A warm start from a file](warm-file.md) | Saving values that never stop changing, reading them only when needed, and retries that ate a cold writer |
 | [Taking over only when needed](takeovers.md) | Three ways to replace a live writer, and the evidence that a standby now needs |
 | [Warming up](warm-up.md) | What a new transactor fetches, and what is left in a commit's tail |
@@ -118,6 +119,8 @@ Start with these. The sections below list every entry, with the trials and the d
 | [An entity is a type of its own](entity-type.md) | Why the checker was written anew, what it costs, and the size that it missed |
 | [The entity type, compared](entity-type-compared.md) | A reference written from the manual, and each change from 0.6.0 by kind |
 | [Types in queries](query-types.md) | Typing a query before it runs. Superseded |
+| [A last pass over a query's types](last-pass.md) | Verifying what that checker had converted |
+| [The fixed queries, compared](queries-compared.md) | Replays on 0.5.0, Datomic and Java 21 |
 | [The thin peer](thin-peer.md) | Calls without Netty, smaller units of compilation and a shorter path |
 | [The news](news.md) | Asking only when a reader needs it, and why neither way of sending fewer keys was kept |
 | [The short path](short-path.md) | A claim without the hashes of changed keys, what a peer still compiles, and one busy peer |
@@ -138,6 +141,8 @@ Start with these. The sections below list every entry, with the trials and the d
 | [The slowest hundredth](slowest-requests.md) | Commits wait for relays' saves on a shared disk, and claims for peers' compilers and a relay's collections |
 | [Every feature of 0.5.0](every-feature-0.5.0.md) | What the new read path costs other features |
 | [Every feature of 0.7.0](every-feature-0.7.0.md) | What the short path costs other features, and embedded claims beside 0.6.0 |
+| [What the fixes since 0.5.0 cost](cost-of-the-fixes.md) | That release and its fixes, timed in turn |
+| [What the new rules cost](cost-of-right-answers.md) | The main job beside 0.6.0, after the entity type and the new serial stage |
 | [0.5.0 on 32 cores](figures-0.5.0.md) | The main job beside the commit before this release's last changes |
 | [0.5.0 against rivals](rivals-0.5.0.md) | Datomic and PostgreSQL, and a worklist that became slower |
 | [Admitted failures of reads](admitted-reads.md) | What was fixed, what cannot be, and what is still untraced |
@@ -180,6 +185,11 @@ Start with these. The sections below list every entry, with the trials and the d
 | [Zones](zones.md) | Where copies go, and repairs and trimming while a zone is down |
 | [Naming a forked database](forks.md) | Why a request must name a restored database, and what no rule can catch |
 | [Rights](rights.md) | Where the policy lives, how older releases are shut out, and what a claim costs |
+| [One rule for what a rule covers](rights-one-rule.md) | Components that do not form trees |
+| [How long rights are kept](rights-lease.md) | Making a withholding take hold everywhere within five minutes |
+| [Admitted faults in rights](admitted-in-rights.md) | What became of each |
+| [Admitted faults in backups, access and proofs](admitted-backups.md) | What became of each |
+| [Narrowed promises](narrowed-promises.md) | Those that cannot be kept as they were worded |
 
 ## Testing
 
@@ -201,12 +211,20 @@ Start with these. The sections below list every entry, with the trials and the d
 | [Three checks that had been loosened](loosened-checks.md) | Reads by date, the plant that never syncs, repeated conflicts, and reads that fail between faults |
 | [The changed tests, read](changed-tests-read.md) | Whether each test that changed after 0.6.0 is as strict, and new seeds |
 | [Failures that nobody has explained](unexplained-failures.md) | Rare sightings with no proved cause |
+| [Fixes, tried](fixes-tried.md) | Independent tries of the fixes since 0.5.0, and the leads that have not been traced |
 | [Bugs](bugs/) | One file for each bug: who found it, its cause, its fix and its test |
 | [Rights, tried](rights-tried.md) | What an independent try of rights and sign-in found |
 | [Writes, tried](writes-tried.md) | An independent try of refusals, late constraints, dated imports, reused values and the serial stage |
 | [Search and the upgrade, tried](search-and-upgrade-tried.md) | A rolling upgrade, search and extracts, tried from the manual |
 | [The record of 0eddef55](record-0eddef55.md) | Two fault runs, and which changed checks are as strict as before |
 | [The record of e698c4ba](record-e698c4ba.md) | Ten fault runs, and six kinds of error that the checker had missed |
+| [The record of e433ccbf](record-e433ccbf.md) | Seven runs under tangled faults, which found W218 |
+| [The record of 6ee13088](record-6ee13088.md) | Runs on starved cores, which say little about time |
+| [The record of 4aad3429](record-4aad3429.md) | The same, with the second load |
+| [The record of 8d0ddb6d](record-8d0ddb6d.md) | Eleven runs, and two new bugs |
+| [The record of 14e1d628](record-14e1d628.md) | Five runs that failed on limits of time |
+| [The record of 94398690](record-94398690.md) | A partial record |
+| [Two mistakes in the checker](checker-mistakes.md) | Sound runs that it reported as broken |
 | [The record of 82feba02](record-82feba02.md) | Every group of faults, after the log group has changed too, and a crash of the judge of values |
 | [The record of 3d000f9b](record-3d000f9b.md) | Faults after the serial stage was rewritten, and a check of refusals that had judged nothing |
 | [The figures of 0.4.0](figures-0.4.0.md) | What that release's manual gave |
