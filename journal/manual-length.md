@@ -26,7 +26,7 @@ Counting only what has a letter or a digit, the manual went from 58,816 to 45,34
 | Bounds on memory that no caller can aim at, and what skipping ids costs | [The heap's budget](heap-budget.md#bounds-beside-the-budget-in-070), [the SQL port](sql-port.md#what-is-charged), [forks](forks.md#what-skipping-ids-costs) |
 | The reason for each difference from Datomic | [The comparison](datomic-comparison.md#why-each-difference-was-kept) |
 | Options, fields of replies, the types of a record's fields, and remedies for type errors | Already in `--help`, `openapi.yaml`, the Javadoc and the messages |
-| Four tables of metrics in the internals | One page, on monitoring. About 45 counters of inner work are given only by their prefix, or not at all |
+| Four tables of metrics in the internals | Those to act on are on the page on monitoring. Every metric already describes itself at `/metrics` |
 | The roles, the types, forks, retries and clocks, each told two or three times | Once, with links |
 | Second examples, the console's visible labels, glossary entries that the data model defines, and what each fixture holds | Deleted |
 
