@@ -29,6 +29,9 @@ With `log_min_duration_statement = 0`, the key was in the log after a sweep had 
 `init` and `sweep` now refuse a server unless both limits on logged parameters are 0. With that, the key was not in the log. A log that was written under other settings is not cleaned.
 The test is `SealTest.aServerThatWouldLogKeysIsRefused`.
 
+**S111: it still did, in two other ways.** A data source with `preferQueryMode=simple` writes the key into the statement's text, and `auto_explain` shows it in a plan.
+The first belongs to the application's connection, which `init` never sees. So each `seal` and `find` now checks its own connection for all of these, at one more round trip.
+
 **The write-ahead log outlives a sweep if it is archived,** as the manual tells operators to do. With an archive command that took 2 s, the sweep's checkpoint came before the file could be deleted.
 The next checkpoint deleted it. Waiting for the archive would gain nothing, since the key is then in the archive, so the manual's sentence was changed.
 

@@ -53,7 +53,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.ds.PGSimpleDataSource;
+import org.postgresql.jdbc.PreferQueryMode;
 
 /** Holds docs/guide/personal-data.md to a cluster and a PostgreSQL. */
 class SealTest {
@@ -136,15 +139,35 @@ class SealTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"log_parameter_max_length", "log_parameter_max_length_on_error"})
-  void aServerThatWouldLogKeysIsRefused(String setting) throws Exception {
-    stores.postgres.admin("ALTER ROLE varve SET " + setting + " = -1");
+  @CsvSource({
+    "log_parameter_max_length, -1, 0",
+    "log_parameter_max_length_on_error, -1, 0",
+    "auto_explain.log_min_duration, 500, -1",
+    "debug_print_plan, on, off"
+  })
+  void aServerThatWouldLogKeysIsRefused(String setting, String given, String wanted)
+      throws Exception {
+    stores.postgres.admin("ALTER ROLE varve SET session_preload_libraries = auto_explain");
+    stores.postgres.admin("ALTER ROLE varve SET " + setting + " = " + given);
     try {
-      fails(ErrorCode.INVALID, setting + " = 0", () -> erasures.init(Duration.ZERO));
-      fails(ErrorCode.INVALID, setting + " = 0", erasures::sweep);
-    } finally {
+      fails(ErrorCode.INVALID, setting + " = " + wanted, () -> erasures.init(Duration.ZERO));
+      fails(ErrorCode.INVALID, setting + " = " + wanted, erasures::sweep);
+      fails(ErrorCode.INVALID, setting + " = " + wanted, () -> stores.addParty("Ann"));
       stores.postgres.admin("ALTER ROLE varve RESET " + setting);
+      assertThat(stores.name(stores.addParty("Ann"))).isEqualTo(new Clear("Ann"));
+    } finally {
+      stores.postgres.admin("ALTER ROLE varve RESET ALL");
     }
+  }
+
+  @Test
+  void aClientThatWouldWriteKeysIntoItsStatementsIsRefused() {
+    PGSimpleDataSource source = stores.postgres.source("varve");
+    source.setPreferQueryMode(PreferQueryMode.SIMPLE);
+    Seal simple = new Seal(varve, source, stores.master);
+    String cause = "preferQueryMode=simple";
+    fails(ErrorCode.INVALID, cause, () -> simple.seal(UUID.randomUUID(), "party/name", "Ann"));
+    fails(ErrorCode.INVALID, cause, () -> simple.find(varve.db(), "party/name", "Ann"));
   }
 
   @Test

@@ -116,7 +116,7 @@ record KeyStore(DataSource source, Key master, UUID origin) {
 
   /** Seals a text, and saves its hash and, if the subject has none, a new key. */
   byte[] seal(Sql sql, UUID subject, int attribute, String text) throws SQLException {
-    byte[] hash = settings(sql).hash(attribute, text);
+    byte[] hash = hash(sql, attribute, text);
     byte[] fresh = master.seal(subject, SUBJECT_KEY, Random.randBytes(Key.BYTES));
     List<Entry> live = sql.rows(TAKE, this::readEntry, subject, fresh);
     if (live.isEmpty()) {
@@ -141,7 +141,13 @@ record KeyStore(DataSource source, Key master, UUID origin) {
     return sql.rows(
         ENTRIES + "JOIN varve_seal.hashes USING (subject) WHERE hash = ?",
         this::readEntry,
-        (Object) settings(sql).hash(attribute, text));
+        (Object) hash(sql, attribute, text));
+  }
+
+  /** It is the first secret that a call sends, so the connection is checked here. */
+  private byte[] hash(Sql sql, int attribute, String text) throws SQLException {
+    Scrubber.checkLogging(sql);
+    return settings(sql).hash(attribute, text);
   }
 
   private Settings readSettings(ResultSet row) throws SQLException {

@@ -17,20 +17,39 @@ final class Scrubber {
   private static final String GONE =
       " AND age(xmin) > ALL (SELECT age(relfrozenxid) FROM pg_class WHERE oid IN (?::regclass, ?::regclass))";
 
-  /** A statement that the server logs, as for being slow, may have a key among its parameters. */
-  private static final String WRONG_SETTINGS =
+  private static final String STORING =
+      "('fsync', 'on'), ('wal_recycle', 'off'), ('wal_keep_size', '0')";
+
+  /** A statement that the server logs, as for being slow, may show a key as a parameter or plan. */
+  private static final String LOGGING =
       """
-      SELECT name || ' = ' || wanted
-      FROM (VALUES ('fsync', 'on'), ('wal_recycle', 'off'), ('wal_keep_size', '0'),
-        ('log_parameter_max_length', '0'), ('log_parameter_max_length_on_error', '0')) v (name, wanted)
-      WHERE current_setting(name) <> wanted\
+      ('log_parameter_max_length', '0'), ('log_parameter_max_length_on_error', '0'),
+      ('auto_explain.log_min_duration', '-1'), ('debug_print_plan', 'off')\
       """;
 
   private Scrubber() {}
 
   /** Refuses a server that could lose a key, or keep a destroyed one. */
   static void checkServer(Sql sql) throws SQLException {
-    List<String> wrong = texts(sql, WRONG_SETTINGS);
+    require(sql, STORING + ", " + LOGGING);
+  }
+
+  /** Refuses a connection whose keys could reach the server's log, which no sweep cleans. */
+  static void checkLogging(Sql sql) throws SQLException {
+    require(sql, LOGGING);
+  }
+
+  private static void require(Sql sql, String settings) throws SQLException {
+    // A driver that writes parameters into the text leaves no dollar sign in this.
+    String query =
+        """
+        SELECT name || ' = ' || wanted FROM (VALUES %s) v (name, wanted)
+        WHERE current_setting(name, true) <> wanted
+        UNION ALL SELECT 'a client without preferQueryMode=simple'
+        WHERE strpos(current_query(), chr(?)) = 0\
+        """
+            .formatted(settings);
+    List<String> wrong = texts(sql, query, (int) '$');
     if (!wrong.isEmpty()) {
       throw VarveException.invalid("the key store's server needs " + String.join(", ", wrong));
     }
