@@ -73,3 +73,28 @@ The five deleted cases of `PagesTest` tried a shared file: emptied, in a full fo
 
 At 9b1aa3ae, seeds 30001 to 31500, and 32001 to 32400 with `--zones`, broke no invariant. None ran with `--growth`.
 The import's wider window was taken back after that commit, so these seeds did not run that change.
+
+## From bdb4532d to e20c2821
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `plant.py` | A judged copy is planted only on a failed swap, and a late query gets the date of its basis | As strict. Each must still be reported by its own name, and the checker is unchanged |
+| `beside.py`, `record.py`, `workload.py` | They serve SQL's record too | The same for every other call |
+| `constraints_hold.py` | Its input keeps at least one entity | As strict. Its generator could not end otherwise |
+| The peer's `FreshnessTest` | It has a log member to ask, and is no longer expected to fail | It now calls the fix itself, so it is the simulation's new case that shows a starting peer doing so |
+| `StampCacheTest` | Six sizes for one, the old among them | Stricter |
+| `SealTest` | More erasures across a restore, and more ways into the log | Stricter |
+| `ClusterFixtureTest` | 0.7.0's fixture must have no words of refusals. A restored cluster's recorded errors are compared too | As strict for the older fixtures |
+| `like-postgres.txt` | Three of W316's first cases are gone | Those forms are now refused, which `RefusalsTest` holds |
+
+The changes themselves were tried on real processes:
+
+| Change | Outcome |
+| --- | --- |
+| A relay loads its stamps in long scans | 13,483 pulls by date and 673 histories were right, while it loaded 300,000 after each of three kills |
+| A relay's fixed heap | It starts with a smaller `-Xmx` or `-Xms`, and takes what those say |
+| A slow writer hands its backlog on | With the writer in `-Xint`, 1,885 swaps from 48 clients were each saved once, in order |
+| A peer that starts with no writer (C331) | It went from starting to healthy, and was never called stale |
+| A restored key store (S110) | Nobody was revived, in seven histories of erasing, cancelling and holding. A `Seal` on a user's view did revive them, since the view hides the steps. One whose erasure was cancelled after the backup reads as erased until a sweep |
+| Tokens are not scanned again (C350) | A revocation took effect at once, on a peer that had been paused too, and after a restart |
+| SQL's time limit ends its wait for a moment | It did, with the writer down |

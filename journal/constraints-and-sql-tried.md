@@ -64,3 +64,25 @@ So nothing that Varve reads is trusted, as it would be with an extract.
 | A token revoked during a statement | The connection ended with no row. The client saw a closed connection, and no 28P01 |
 | A group's rule removed during a statement | It ended 13 s later with the answer under the old rights. The manual promises no more |
 | `\d`, `\dt+` and `\d+`; the tables of rights and transactions for limited roles | Nothing hidden showed |
+
+## A later try: CSV, the fixes, and what shows the cluster
+
+Another model that had not written them followed the manual, on real processes.
+
+| Tried | Outcome |
+| --- | --- |
+| The adopter's migration: 31,592 transactions from five `COPY (SELECT …)` files and one mapping, under four constraints. It was killed and run again | Five tables and totals at ten past dates equalled PostgreSQL's audit table, and so did 5,840 changes of reserves |
+| Its dry run, clean and with five planted faults | It foretold the number of transactions. It listed all five by file and line, and 14 rows that needed them |
+| The same import with its files in another order | A conflict, and nothing saved |
+| 79 variants of a file, and about 90 written ones | No misreading but a row of totals, which the manual warns of, and the case below |
+| 560,000 facts, three times in turn | 7.8, 6.9 and 5.2 s as CSV, and 8.8, 7.4 and 5.6 as JSON. Eight times as many loaded with `-Xmx128m` |
+| `constraints_hold.py` with seed 4108 | It held |
+| W313's fix: 11 bounds and lists, each swapped, added and retracted in another spelling, and renames | It held |
+| W314's fix: converted sets, `DISTINCT` and `IN` | It held. W316 is of its kind |
+| S109's fix | It held, but two other ways led to the log: [S111](erasure-tried.md#what-did-not). After that fix, nine set-ups were refused or logged no key |
+| An embedded peer's histograms | They counted each of 1,010 reads and 45 commits, with sums within a sixth of the caller's. `promtool` accepts the text |
+| The console's plots, under 60 reads and 10 commits a second, as a peer was killed and started | They showed 60, then 19, then 58, with no spike when its counters began again |
+
+**PostgreSQL's default format for `COPY` loads as TSV with no fault,** if it has a header. Its escapes are then saved as they stand, and a text in quotes loses them. It cannot be told from true TSV, so the manual warns of it.
+
+**A spec keeps W313's habit.** After `x/m` is renamed, retracting its new name from `db.entity/attrs` drops nothing. The spec stays in force and its refusal gives the old name, which works. That was left.

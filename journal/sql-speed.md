@@ -64,6 +64,17 @@ Walking one scan while the ids rise took the spike 3 s, and is the next thing to
 **Claims' p99 on another peer** may rise by a fifth at most. That is not shown. With that peer, the relay and storage on one crowded core, it was 31, 32 and 54 ms alone, and 117, 18 and 2,008 beside the `GROUP BY`.
 By processor time, each `GROUP BY` cost storage about 45 ms and the relay nothing. It needs a quiet machine.
 
+What heavy statements cost the other nodes was then counted on the standard store, with 28,628 claims and 366,406 payments. Each ran three times, on three cores that all nodes shared.
+
+| | Seconds | Calls to the relay | The relay's processor seconds |
+| --- | --- | --- | --- |
+| Nothing | 5.0 | 0 | 0.2 to 0.3 |
+| `GROUP BY` of the payments | 0.5 to 1.0 | 0 | Under 0.1 |
+| Every version of every claim | 2.3 to 2.5 | 0 | 0.1 to 0.2 |
+| The join of three tables | 9.2 to 9.6 | 27,500 to 27,700 | 2.1 to 3.7 |
+
+So scans cost a relay nothing, and a join asks it for every claim, open or closed, which took a fifth to a third of a core.
+
 ## The time limit
 
 An `IN` of 45,000 constants had run for 7 s under a limit of 4. The guess was that something in H2 was quadratic in the list. It was not: 28 long statements of other shapes showed two other causes.

@@ -46,3 +46,36 @@ These were scripts for the occasion, and are not in the build.
 - **Limits.** About 100 huge, deep or costly statements, 50 of them at once, cancelling and hanging up. Apart from the two above, the peer stayed up and answered every HTTP request.
 
 Not tried: TLS off loopback, a provider's tokens, expiry, binary parameters beyond JDBC's defaults, malformed messages, 200 connections, partitions, and speed.
+
+## A third try
+
+The [second](constraints-and-sql-tried.md) had found a wrong answer, so another model that had not written the code tried what neither generator draws. It read SQL's source only to see the fixes.
+These were scripts for the occasion, beside PostgreSQL 15 on real processes. **They found two wrong answers, both now fixed, and no leak.**
+
+| Tried | Outcome |
+| --- | --- |
+| About 560 written queries: precedence, which of two things a name means, untyped literals, parentheses, frames at their edges, text forms, odd zones | [W315](bugs/W315-clauses-after-parentheses.md) and [W316](bugs/W316-in-converted-its-value.md) |
+| 38,000 random queries of nested joins, subqueries three deep, `WITH` and sets. A quarter had tables large enough for a join to turn to its hash table | No difference. About 110 were refused or met a limit |
+| 1,026 joins, sets and groups on keys of two types | No difference |
+| The old model with seeds 7101 to 7103, and `sql_in_batches.py` with 4107 | No difference in 15,600 queries |
+| JDBC: 35 statements with 43 values each, in five modes of the driver, 22,000 runs | Only the manual's differences, such as a float's sum and its negative zero |
+| Three histories with renames, changes of index and cardinality, and withholding, for five roles at three moments | 5,700 look-ups and joins equalled scans. `AS OF`, `ALL` and `varve.as_of` agreed, and each role's cells were its facts over HTTP |
+| Savepoints, portals and prepared statements, across changes of basis, schema and rights | As the manual says |
+| psqlODBC through pyodbc, in 8 set-ups | All 15 statements were PostgreSQL's. `UseDeclareFetch` is refused, as `DECLARE` is |
+| Superset 4.1.2: 31 charts' data, with every grain of time | All PostgreSQL's. SQL Lab refuses `FOR SYSTEM_TIME` unless the connection allows DML, which the manual now says |
+| The four reports on the demo, in two zones | PostgreSQL's, byte for byte |
+
+The random queries missed both bugs, since they put each clause in its usual place and seldom drew a `real`. As with W314, written cases found them.
+
+**W316's first fix was not whole.** It followed PostgreSQL's rule for which items count as constants, and differed for a column inside `OVER` and for a subquery that is a group's key.
+The second refuses the mixes in which that rule matters. After it, 9,000 random mixes of types in `IN`, `CASE`, `BETWEEN` and sets gave no wrong answer, and 1,370 refusals.
+No further try of the whole has followed these fixes.
+
+These differences were left, since no report would meet them:
+
+- `right('abc', -2147483648)` is empty, where PostgreSQL overflows and gives `abc`.
+- An interval times a number over 2^53 is exact, where PostgreSQL rounds.
+- The least floats are written with one more digit, as `4.9e-324` for `5e-324`.
+- An attribute such as `k/*from-t` gets the column `_from_t`, so a history has that name twice.
+
+Not tried: TLS off loopback, a provider's tokens, and partitions.
