@@ -50,3 +50,20 @@ A model did the rewrite and these checks. Nobody who was new to Varve has read t
 
 **Wrong at first.** The shorter rule for an import's keys said that `varve transact` refuses to go on from a lone transaction. It does go on, as the code showed.
 A summary said that no old disk undoes a revocation, which holds only for a minority of them. Shortening a rule is the easiest way to make it untrue.
+
+## A second reading
+
+A model that had no part in the rewrite then compared all 43 changed pages with their old text. It checked doubtful sentences against the code, `--help`, the Javadoc and `varve demo`.
+It found 18 places, and mending them added about 180 words.
+
+| Kind | Places | Examples |
+| --- | --- | --- |
+| Untrue, or wider than before | 5 | After a disaster, only the tokens that the kept directory has go on working, and the page had come to say all. A run of several transactions cannot have its plain key refused if that is saved. What delays a further `db/unique` is the size of the other attributes, and not their number |
+| A rule or remedy that stood nowhere | 5 | `varve transact` goes on from a lone transaction. A total of a whole and its parts needs `identity`, which the error's message does not say. A pipe can be kept in another folder |
+| Words whose definition had gone | 3 | Swap, EDN and stretch |
+| A sentence that had lost what it leaned on | 5 | "Such a rule" had come to follow the rule that it did not mean. The example of opening a sealed value no longer showed its type |
+
+No call, option or field of the public interface was lost. Of the names in code font that left the manual, those of Java and the commands are in the Javadoc and `--help`.
+The rest are examples, the calls by which SQL drivers list tables, internal calls and tests, and the metrics of inner work.
+
+The worst of these came from dropping a short qualifier, such as "that OLD lists". The earlier search for lost names could not find that kind.
