@@ -235,4 +235,4 @@ Start with these. The sections below list every entry, with the trials and the d
 | [The read path's baseline](read-baseline.md) | What a read costs with relays apart, and how the path collapses |
 
 [`experiments/`](experiments/) holds the options that lost, and the programs that measured them, outside
-the build. Each folder's README names the commit that it applies to.
+the build. A folder with no README of its own is explained by the entry that links to it.

@@ -11,6 +11,7 @@ import dev.varve.model.Bytes;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
+import dev.varve.model.Viewer;
 import dev.varve.peer.Varve;
 import dev.varve.seal.Clocked;
 import dev.varve.seal.Erasures;
@@ -401,6 +402,12 @@ class SealTest {
     for (UUID erased : List.of(people.get(0), people.get(2), newer)) {
       fails(ErrorCode.FORBIDDEN, "is erased", () -> seal.seal(erased, "party/name", "Flo"));
     }
+  }
+
+  @Test
+  void aViewIsRefusedSinceItMayHideSteps() {
+    Connection view = varve.as(Viewer.of("cy", "clerks"));
+    fails(ErrorCode.INVALID, "plain connection", () -> new Seal(view, stores.keys, stores.master));
   }
 
   @Test
