@@ -41,7 +41,7 @@ Cached keys cost what they did. The test is `SealTest.aRestoredKeyStoreRevivesNo
 
 - Calling `status` for such a subject would have been shorter, and would mend the store. But it needs a writer, so a subject whose erasure was cancelled could not be read during a failover.
 - Varve's steps alone would not do: if Varve is the one that was restored, it may have an `ERASE` and lack its `CANCEL`.
-- A model that tried the fix gave `Seal` a user's view, whose rules hid the steps, and saw the erased people again. A view is now refused.
+- A model that tried the fix gave `Seal` a user's view, whose rules hid the steps, and saw the erased people again. Steps are now never read through a view to which a policy applies: the call fails.
 - The query is of the peer's newest basis. A peer that is cut off from before the erasure does not see it. Nor does any, if both stores are restored to before it.
 
 ## Rough edges that were left

@@ -12,6 +12,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.model.Viewer;
+import dev.varve.node.Embedded;
 import dev.varve.peer.Varve;
 import dev.varve.seal.Clocked;
 import dev.varve.seal.Erasures;
@@ -405,9 +406,17 @@ class SealTest {
   }
 
   @Test
-  void aViewIsRefusedSinceItMayHideSteps() {
-    Connection view = varve.as(Viewer.of("cy", "clerks"));
-    fails(ErrorCode.INVALID, "plain connection", () -> new Seal(view, stores.keys, stores.master));
+  void aViewUnderAPolicyIsRefusedSinceItMayHideSteps(@TempDir Path dir) {
+    try (Connection whole = Embedded.open(dir)) {
+      whole.transact(SealedStores.SCHEMA);
+      whole.transact("[[:db/enableRights]]");
+      whole.transact("[[:db/setPolicy [{:group \"clerks\" :read [:party/name]}]]]");
+      UUID ann = UUID.randomUUID();
+      Seal viewed = new Seal(whole.as(Viewer.of("cy", "clerks")), stores.keys, stores.master);
+      fails(ErrorCode.INVALID, "plain connection", () -> viewed.seal(ann, "party/name", "Ann"));
+      Seal plain = new Seal(whole, stores.keys, stores.master);
+      fails(ErrorCode.INVALID, "another master key", () -> plain.seal(ann, "party/name", "Ann"));
+    }
   }
 
   @Test

@@ -7,7 +7,6 @@ import dev.varve.model.Bytes;
 import dev.varve.model.Keyword;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
-import dev.varve.peer.FilteredConnection;
 import dev.varve.seal.KeyStore.Entry;
 import java.util.List;
 import java.util.Set;
@@ -39,9 +38,6 @@ public final class Seal {
   }
 
   Seal(Connection varve, DataSource keyStore, byte[] masterKey, LongSupplier clockNs) {
-    if (varve instanceof FilteredConnection) {
-      throw VarveException.invalid("a Seal needs the plain connection: a view may hide erasures");
-    }
     this.varve = varve;
     var lineage = varve.info().lineage();
     UUID origin = lineage.isEmpty() ? varve.info().id() : lineage.getFirst().parent();

@@ -6,6 +6,7 @@ import dev.varve.api.Database;
 import dev.varve.api.Query;
 import dev.varve.model.Keyword;
 import dev.varve.model.TxRequest;
+import dev.varve.model.VarveException;
 import dev.varve.seal.Standing.Step;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -92,6 +93,9 @@ record StepFacts(Connection varve, KeyStore.Settings settings) {
   }
 
   private static boolean hasSchema(Database db) {
+    if (db.isFiltered()) {
+      throw VarveException.invalid("a Seal needs the plain connection: a view may hide erasures");
+    }
     return db.schema().attribute(Keyword.of("seal/signature")) != null;
   }
 
