@@ -30,10 +30,11 @@ Start with these. The sections below list every entry, with the trials and the d
 | [Fitness](fitness.md) | What trimming, health and `can-lose` take as proof that a node works |
 | [The transactor's pipeline](transactor-pipeline.md) | Rehearsing a transaction in parallel, so that the one serial thread does little |
 | [The commit path](commit-path.md) | The collector's pauses, thread hops, and what a commit's tail is made of |
-| [The slowest commits](commit-tail.md) | Waits for a core and not for the disk, one append in flight, and what limits the highest rate |
+| [The writer's targets](writer-targets.md) | Each figure beside 0.6.0, and the measured cause of each miss |
+| [The slowest commits](commit-tail.md) | Waits for a core and then for the disk, one append in flight, and what limits the highest rate |
 | [Why an import slows](import-rate.md) | Hints that were dear to evict, flushes that are not compressed, and why there are no slabs |
 | [What caps an import](import-window.md) | The serial stage's appends, and a wider window that paid only in slow motion |
-| [Stops of commits](commit-stops.md) | One large array that stopped the whole writer, and log members that deleted together |
+| [Stops of commits](commit-stops.md) | One large array that stopped the whole writer, log members that deleted together, and a backlog that hid in a socket |
 | [Admitted faults in storage](admitted-storage.md) | What became of each |
 | [Admitted faults in writes](admitted-in-writes.md) | What became of each, and why a lost segment of refused keys has no fix |
 | [Failover](failover.md) | A standby that rehearses, what it tells storage, and why overload keeps a short queue |

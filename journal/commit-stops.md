@@ -109,3 +109,24 @@ The next step is to hand requests to the pool for a while after one was slow to 
 
 In the first run the writer was killed four times. Writes were back after 0.7 and 0.8 s for two of them, and the other two fell within longer stops. With both transactors killed for a second, each was warm from its own file 1.5 s after
 it had opened the database, and the full rate was back after 14.2 s. That store had 3 million facts.
+
+## The socket's backlog, proved and ended
+
+[A small program](experiments/slow-writer/run.py) stands in for cold code by running the writer with `-Xint`, and sends it 600 tx/s for 15 s. One thread can then prepare fewer than that, and several can prepare more.
+The two builds took turns on four cores, while the machine's load fell from 120 to 25.
+
+| Of 9,000 writes, three runs each | As it was | Network threads prepare for at most half of the time (kept) |
+| --- | --- | --- |
+| Timed out, with an unknown outcome | 821, 3,493, 0 | 0, 0, 0 |
+| Median wait of the saved, ms | 3,237, 1,166, 478 | 62, 14, 16 |
+| Longest wait | 5,001, 5,011, 4,457 | 1,149, 139, 229 |
+| The longest that the writer logged | 227, 3,288, none | 784, none, none |
+
+In the third run, callers waited 4.5 s and the writer saw nothing slow. That is how C159's longer stops looked: [2.3 s at the peer, and 0.3 at the writer](commit-tail.md#stops).
+
+`BorrowedTime` counts the time that those threads spend on preparing, and beyond half hands requests to the pool. There the backlog is spread over the cores, logged, and refused in time if need be.
+A limit on one request's time was passed over, since half a millisecond each already fills a thread at 3,000 tx/s. Under the full load [it costs nothing](commit-tail.md#traced-again).
+
+A whole cluster on four crowded cores could not show this. With both transactors killed, writes were back after 6 s without the change and 11 s with it, but the machine's load doubled between those two runs.
+
+A new writer is still slow at first. In two of five starts under the full rate, it logged waits of 0.24 and 0.31 s, both in the warm-up. Rehearsing whole writes before taking the lease was not built.

@@ -108,3 +108,32 @@ Rehearsing whole writes before taking the lease was not built.
 
 A saved deletion of 300,000 refs stopped other writes for 0.47 s, against an aim of 0.1. The log took 82 ms and the serial stage 366: about 250 to link the facts into novelty, and 95 for the current values.
 Forking the latter would save a fifth. The aim needs the links to be made before the transaction's turn, which was not built.
+
+## Traced again
+
+[The same trace](experiments/commit-tail/second-trace.patch) ran once on the release's writer, for two minutes on an idle machine of 32 cores. Eight variants took turns, each with about 42,000 commits. The audit passed, and no commit took over 42 ms.
+
+```sh
+hops.py SAVED base,always=1,flight=2,slice,nice,nosync=1,wide,wide+nosync=1 full quick --peers 27 --warmup 35 --ramp 15 --seconds 120 --cores peers=8,network=7 --dir STORE
+```
+
+| µs | To the writer | Judged | Waits for a slot | To a member | Waits for its disk's thread | Sync | Vote | Reply | Caller wakes |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Median | 190 | 120 | 660 | 190 | 120 | 650 | 190 | 300 | 50 |
+| From p98 to p99.9 | 750 | 320 | 2,340 | 440 | 370 | 2,100 | 610 | 1,010 | 70 |
+
+| Each by itself | Commit p50, ms | p99 | Cores: writer | Members |
+| --- | --- | --- | --- | --- |
+| As built | 2.5 | 7.8 | 1.14 | 1.31 |
+| Network threads [prepare without limit](commit-stops.md#the-sockets-backlog-proved-and-ended) | 2.5 | 8.7 | 1.22 | 1.33 |
+| Two appends in flight | 2.4 | 7.4 | 1.37 | 1.63 |
+| Short time slices for the writer's loops and the log's thread | 2.5 | 7.6 | 1.18 | 1.22 |
+| Compilers, collectors and savers at nice 19 | 2.4 | 8.3 | 1.15 | 1.26 |
+| Six cores for the transactors and six for the members, not three each | 2.5 | 7.6 | 1.23 | 1.42 |
+| **The log is not synced** | **1.3** | **5.8** | 1.50 | 1.42 |
+| Both of those | 1.3 | 4.2 | 1.62 | 1.54 |
+
+**The limit has moved from the cores to the disk.** A commit waits for its own sync, and for most of the append before it, which is mostly a sync too. Those two waits are over half of the median and of the tail.
+Twice the cores no longer help, unless the sync is gone. Here three members, the keepers and the relays share one virtual disk, to which they wrote 64 MB/s.
+
+Differences of under a millisecond in the p99 are within chance. A second append gains 0.1 ms for a fifth more processor time, so nothing was changed.

@@ -49,3 +49,24 @@ Declaring them all took under 4 s more than an empty transaction. A transactor o
 - The aim was 600 lines, net. It took about 670.
 - `bin/bench run` refuses a store that has a transaction which is not of its load, so a small program sent those above.
 - A declaration under a long run of writes was tested only a few transactions deep. One whose survey takes minutes has that many transactions to read afterwards, and has not been tried.
+
+## Under the standard load
+
+`bin/bench run --constraints` makes a store that declares constraints on 49 of the 54 attributes, much as above. Its second and third transactions do that, so every other keeps its number, and the load and the audit are the same.
+The aim is that commits are at most a tenth slower. Two stores took turns on an idle machine of 32 cores, at 3,000 tx/s and 12,000 reads a second. Every audit passed.
+
+```sh
+bin/bench run full quick --peers 27 --warmup 35 --ramp 15 --seconds 25 --constraints --dir STORE
+```
+
+| At first | Without | With |
+| --- | --- | --- |
+| Commit, median, ms | 2.50, 2.88, 2.94 | 3.10, 2.83, 2.70 |
+| p99 | 7.8, 9.9, 11.1 | 10.7, 13.8, 11.4 |
+| Both transactors' cores | 1.2, 1.2, 1.3 | 1.4, 1.4, 1.5 |
+| Cores that the host took | 0.0, 0.2, 0.5 | 0.4, 0.1, 0.0 |
+
+The median was level, but the middle p99 was 15% higher, and so was the processor time.
+
+**One cause was the standby,** which shares the writer's cores here. It replays every transaction until 50,000 have passed the rules. A replay left out a new entity's key unless that was a string, so a constraint refused any that added a payment.
+Only 41% passed, and the standby worked at the full rate for 41 s and not 17. Had all been refused, it would never have let up. A replay now makes up a UUID too, and all passed. Refused ones count as well.

@@ -84,3 +84,8 @@ An `IN` of 45,000 constants had run for 7 s under a limit of 4. The guess was th
 
 Varve's parser and H2's still cannot be stopped. Both seem linear in the text, which has 100,000 words at most.
 `RefusalsTest` now holds such an `IN` to its limit, on a column with an index and on one without.
+
+## A pattern for each row
+
+In a profile of a `GROUP BY date_trunc(…)` over a million payments, `date_trunc` compiled a regular expression for each row. Without that, the query took 1.47, 1.45 and 1.37 s, against 1.58, 2.23 and 1.53, in turns on four crowded cores.
+Grouping by a plain column took 0.6 s there. So each function in a query still costs a reflective call through H2 for each row. The look-up and the plain `GROUP BY` are as they were.

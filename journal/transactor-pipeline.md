@@ -106,3 +106,13 @@ eight seconds, which falls smoothly until it matches the indexer's.
 **A constraint on existing data is checked in the rehearsal**, and then only on what was asserted since.
 The serial stage still reads the whole attribute if the same transaction repairs the data, or if
 uniqueness is added without an index.
+
+## Stages still share one attempt
+
+The stages were to pass values, and not set the fields of `Attempt`. The serial stage's outcomes are values now. The rest was read through, and **left as it is**, since it is no plain refactoring.
+
+- A request goes round. One that is sent back carries its plan, with what it has read, to the next preparation and the next turn.
+- A refusal is set by seven classes, and may be replaced or put off until the key has been looked up.
+- A resend reads the slow verdict of the attempt before it, and an answer reads the times of every stage.
+
+Values would need a type for each of those ways, and an import's slices would have to carry them too. That means more lines in the code that decides every commit, and no change for a user.
