@@ -95,6 +95,6 @@ The changes themselves were tried on real processes:
 | A relay's fixed heap | It starts with a smaller `-Xmx` or `-Xms`, and takes what those say |
 | A slow writer hands its backlog on | With the writer in `-Xint`, 1,885 swaps from 48 clients were each saved once, in order |
 | A peer that starts with no writer (C331) | It went from starting to healthy, and was never called stale |
-| A restored key store (S110) | Nobody was revived, in seven histories of erasing, cancelling and holding. A `Seal` on a user's view did revive them, since the view hides the steps. One whose erasure was cancelled after the backup reads as erased until a sweep |
+| A restored key store (S110) | Nobody was revived, in seven histories of erasing, cancelling and holding. A `Seal` on a user's view did revive them, since the view hides the steps. It is now refused, which was tried too. One whose erasure was cancelled after the backup reads as erased until a sweep |
 | Tokens are not scanned again (C350) | A revocation took effect at once, on a peer that had been paused too, and after a restart |
 | SQL's time limit ends its wait for a moment | It did, with the writer down |

@@ -69,7 +69,7 @@ The random queries missed both bugs, since they put each clause in its usual pla
 
 **W316's first fix was not whole.** It followed PostgreSQL's rule for which items count as constants, and differed for a column inside `OVER` and for a subquery that is a group's key.
 The second refuses the mixes in which that rule matters. After it, 9,000 random mixes of types in `IN`, `CASE`, `BETWEEN` and sets gave no wrong answer, and 1,370 refusals.
-No further try of the whole has followed these fixes.
+The same model then tried 122 new written queries, 9,000 nested ones and the old generator's seed 7104, and found nothing. No other model has tried SQL since the fixes.
 
 These differences were left, since no report would meet them:
 
