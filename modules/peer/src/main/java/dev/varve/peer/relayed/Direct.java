@@ -41,6 +41,10 @@ final class Direct implements AutoCloseable {
   private @Nullable CompletableFuture<Opened> opening;
   private Duration idle = IDLE;
   private long usedNs;
+
+  /** The reads that wait for it to open or catch up. One that was let go would never do so. */
+  private int waiting;
+
   private boolean closed;
 
   Direct(
@@ -72,7 +76,20 @@ final class Direct implements AutoCloseable {
 
   /** Blocks until the runs and novelty reach a transaction that is known to be committed. */
   TieredDb reaching(long t) {
-    Opened opened = open();
+    countWaiting(1);
+    try {
+      return catchUp(open(), t);
+    } finally {
+      countWaiting(-1);
+    }
+  }
+
+  private synchronized void countWaiting(int change) {
+    waiting += change;
+    usedNs = host.nowNs();
+  }
+
+  private TieredDb catchUp(Opened opened, long t) {
     if (opened.follower.position().t() < t) {
       CompletableFuture<Position> reached = opened.follower.reach(t);
       try {
@@ -108,7 +125,7 @@ final class Direct implements AutoCloseable {
   }
 
   synchronized void closeIfIdle() {
-    if (host.nowNs() - usedNs > idle.toNanos()) {
+    if (waiting == 0 && host.nowNs() - usedNs > idle.toNanos()) {
       letGo();
       idle = IDLE;
     }
