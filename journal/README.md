@@ -154,6 +154,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | [A cold writer catches up](cold-writer-catches-up.md) | Warm-ups wait, a cold write fetches less, and a backlog is held |
 | [Rights, tried again](rights-tried-again.md) | A second independent try: five bugs, their fixes tried, and what a policy costs |
 | [The upgrade to 0.5.0](upgrade-to-0.5.0.md) | A rolling upgrade under load, and a fixture from each released commit |
+| [The release of 0.7.0](upgrade-to-0.7.0.md) | Its rolling upgrade, its fixtures, and what the released commits themselves wrote |
 | [The manual, followed](manual-followed.md) | What a reader who was new to Varve ran on each page |
 | [Full-text search](full-text.md) | A pure test of the text, and an index that only proposes |
 

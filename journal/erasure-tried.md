@@ -37,7 +37,7 @@ The next checkpoint deleted it. Waiting for the archive would gain nothing, sinc
 
 **S110: a restored key store showed erased people until it was swept.** The manual said so, but nothing enforced it.
 Now `open`, `seal` and `find` ask Varve, in one query, which of the subjects that the key store calls live were ever erased. Only for those do they add up the signed steps of both stores.
-Cached keys cost what they did. The test is `SealTest.aRestoredKeyStoreRevivesNothingBeforeItsSweep`.
+Cached keys cost what they did, and the query was not timed. The test is `SealTest.aRestoredKeyStoreRevivesNothingBeforeItsSweep`.
 
 - Calling `status` for such a subject would have been shorter, and would mend the store. But it needs a writer, so a subject whose erasure was cancelled could not be read during a failover.
 - Varve's steps alone would not do: if Varve is the one that was restored, it may have an `ERASE` and lack its `CANCEL`.

@@ -151,7 +151,7 @@ Seen:
 - One record ran on the new read path, at 3bf0d311 (`--seed 7201 --faults readers`, 355,392 calls). Its checker reported no loss or wrong answer. It reported two calls that were overdue, by 0.4 and 0.9 s, while their peer was starved of cores, so the run failed. A time limit ended it before it had tried its planted errors.
 - `ZoneNemesisTest` failed once, at 7fc8a7ec, with a load of about 180 on 32 cores. For two minutes `can-lose` found no fit transactor in another zone. Commits took seconds meanwhile, and the log members' writes queued for 100 to 700 ms, so a want of cores is the likely cause.
 - On separate machines, a relay stopped for 190 ms as its heap grew, and relays at times fell silent every 5.2 s: see [500 peers](five-hundred-peers.md).
-- With 20,000 old tokens, on very busy cores, `token add` took 11 s against 5, and a commit 0.8 s against 0.1. That was one run.
+- With 20,000 old tokens and eight nodes on three cores, a change of tokens holds commits for 0.5 to 1.4 s. [C350](bugs/C350-old-tokens.md) has the cause.
 - `SmallHeapTest` ran out of heap twice on very busy cores. Two uncounted copies have gone since, but the cause is not proved.
 - A peer stayed off its own relay for 30 s after every node was killed: see [the record](record-6ee13088.md).
 - A Java application printed nothing for 20 s after a pause through a change of the log group, in one run of three.

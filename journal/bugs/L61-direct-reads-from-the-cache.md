@@ -22,3 +22,5 @@ To give each new file a block with `fallocate` was expected to prevent that, and
 ZFS's own cache is not Linux's, and was not tried.
 
 **Test.** `checks_read_the_device.py`, with five sizes of file. CI runs both modes of ext4. XFS, Btrfs and compressed Btrfs passed when run by name, the last two with `max_inline=0`.
+
+A check that flips a byte and then runs `verify` can lose a race. In one run of four, the keeper's log showed that it had met the damage first. It mends such a copy, and `verify` found none.
