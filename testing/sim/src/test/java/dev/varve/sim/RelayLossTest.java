@@ -233,6 +233,35 @@ class RelayLossTest {
   }
 
   @Test
+  void aPeerThatIsBackWithItsRelayKeepsStorageOpenForAReadThatWaitsForIt() {
+    Stage.play(stage -> {
+      settle(stage).close();
+      List<SimHost> relays = List.of(stage.rig.host("r1"), stage.rig.host("r2"));
+      relays.forEach(SimHost::pause);
+      assertThat(stage.answers("p1", Basis.NEWEST, Question.claim(3))).isTrue();
+      stage.world.runFor(Duration.ofMillis(500));
+      SimNetwork.Trap slow =
+          stage.network.hold(m ->
+              m.to().equals("p1") && (m.rpc().equals("feed.poll") || !m.from().startsWith("r")));
+      relays.forEach(SimHost::resume);
+      stage.until(() -> stage.rig.figure("p1", "peer_relays_passed") < 2);
+      stage.world.runFor(Duration.ofMillis(300));
+      // The second scan needs more than the read of the log that the first has begun.
+      List<CompletableFuture<Boolean>> scans = new ArrayList<>();
+      for (int reserve = 5; reserve < 7; reserve++) {
+        stage.trial.write("p3", Claims.setReserve(0, reserve));
+        Basis written = Basis.NEWEST.atLeast(stage.rig.ledger.shownT());
+        scans.add(
+            stage.rig.host("p1").spawn(() -> stage.answers("p1", written, Question.everything())));
+        stage.world.runFor(Duration.ofMillis(100));
+      }
+      stage.world.schedule(Duration.ofSeconds(2), slow::close);
+      scans.forEach(scan -> assertThat(stage.world.await(scan)).isTrue());
+      assertThat(slow.caught()).isPositive();
+    });
+  }
+
+  @Test
   void aConnectionThatIsSlowToOpenCountsAsSilence() {
     Stage.play(
         1,
