@@ -98,3 +98,4 @@ The changes themselves were tried on real processes:
 | A restored key store (S110) | Nobody was revived, in seven histories of erasing, cancelling and holding. A `Seal` on a user's view did revive them, since the view hides the steps. It is now refused, which was tried too. One whose erasure was cancelled after the backup reads as erased until a sweep |
 | Tokens are not scanned again (C350) | A revocation took effect at once, on a peer that had been paused too, and after a restart |
 | SQL's time limit ends its wait for a moment | It did, with the writer down |
+| A peer keeps storage open while a read waits (C363) | In eight rounds the relay was paused, then all storage, and the relay came back first. Of 966 reads none was wrong, two timed out in a pause, and every one that waited ended within 0.3 s of storage's return. The earlier build was not run, so this may not reach the bug |
