@@ -229,6 +229,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | [Two mistakes in the checker](checker-mistakes.md) | Sound runs that it reported as broken |
 | [The record of 82feba02](record-82feba02.md) | Every group of faults, after the log group has changed too, and a crash of the judge of values |
 | [The record of 3d000f9b](record-3d000f9b.md) | Faults after the serial stage was rewritten, and a check of refusals that had judged nothing |
+| [The record of a261f86a](record-a261f86a.md) | Twenty runs for 0.7.0, with SQL and constraints under faults, and the cause of each that failed |
 | [The figures of 0.4.0](figures-0.4.0.md) | What that release's manual gave |
 | [The fixes after 0.4.0](fixes-after-0.4.0.md) | What users could notice of each |
 | [Checking answers](checking-answers.md) | Checking every answer of a benchmark without a copy of the store |
