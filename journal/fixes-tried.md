@@ -149,7 +149,6 @@ None has a number, since none was repeated with a control.
 Seen:
 
 - One record ran on the new read path, at 3bf0d311 (`--seed 7201 --faults readers`, 355,392 calls). Its checker reported no loss or wrong answer. It reported two calls that were overdue, by 0.4 and 0.9 s, while their peer was starved of cores, so the run failed. A time limit ended it before it had tried its planted errors.
-- SQL's `statement_timeout` does not bound the wait for a log of reads whose disk hangs, which ends after 4 s: see [the record](record-a261f86a.md#faults-of-the-product).
 - `ZoneNemesisTest` failed once, at 7fc8a7ec, with a load of about 180 on 32 cores. For two minutes `can-lose` found no fit transactor in another zone. Commits took seconds meanwhile, and the log members' writes queued for 100 to 700 ms, so a want of cores is the likely cause.
 - On separate machines, a relay stopped for 190 ms as its heap grew, and relays at times fell silent every 5.2 s: see [500 peers](five-hundred-peers.md).
 - With 20,000 old tokens and eight nodes on three cores, a change of tokens holds commits for 0.5 to 1.4 s. [C350](bugs/C350-old-tokens.md) has the cause.

@@ -56,7 +56,7 @@ No record has CSV, a dry run, erasure, or SQL under a policy. `sql_under_faults.
 | Runs | What | State |
 | --- | --- | --- |
 | 81009, 81013 | `statement_timeout` did not bound the wait for a moment. With a limit of 3 s, statements as of an unsettled date ended after 5 s. That is all 32 reports of 81013, and 19 of 81009 | Fixed in 9b445335. It did not recur in 83003 |
-| 83003 | `statement_timeout` does not bound the wait for a log of reads whose disk hangs. A statement with a limit of 20 ms was `unavailable` after 2.0 s, when the log gave up. Reads over HTTP beside it kept their limits. `Reads.log` waits with no deadline, so only the log's own 4 s bound it | **Open,** with no test of its own |
+| 83003 | `statement_timeout` does not bound the wait for a log of reads whose disk hangs. A statement with a limit of 20 ms was `unavailable` after 2.0 s, when the log gave up. Reads over HTTP beside it kept their limits. `Reads.log` waits with no deadline, so only the log's own 4 s bound it | **Open** as [C365](bugs/C365-sql-waits-for-a-hung-log-of-reads.md) |
 | 81002 | A stream that timed out while it waited for the log of reads was logged as an error, with a stack. Its client rightly got `timeout` | Fixed in c36d5261 |
 
 ## A want of cores
