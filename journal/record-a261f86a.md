@@ -51,6 +51,12 @@ Every planted error was caught, unless the row says otherwise.
 `cut_keeper_then_two_empty_disks`, `restart_all_in_turn`, `replace_lost_member_and_lose_new_one`, `reset_writers_connections` and `one_storage_node_loses_packets`.
 No record has CSV, a dry run, erasure, or SQL under a policy. `sql_under_faults.py` takes no seed, and was left to its lane of the CI.
 
+### One more run
+
+The author of C363's fix gave those 12 faults to one more run of `run.py` at a261f86a: seed 84001, 240 s, `--disks --no-watchers`. It is not in this page's other counts.
+It had 290,237 calls, with no loss or wrong answer, and caught all 89 planted errors. **It failed on 4 `OVERDUE` calls,** all around `power_everywhere`, which was the load's first fault. Those were not traced.
+Six of the 12 had a turn: `power_everywhere`, `cut_keeper_then_two_empty_disks`, `fill_disks_in_turn`, `lose_minority_until_writes_go_on`, `lose_storage_majority_for_long` and `restart_all_in_turn`.
+
 ## Faults of the product
 
 | Runs | What | State |

@@ -123,3 +123,16 @@ is the cause in the seeds that were [traced](failover.md#the-simulations-slow-re
 
 - A writer whose clock is far behind does not step down. Answers stay right, but its instants lag, and reads as of recent dates are refused until the clock is mended.
 - A writer that reaches storage but no peer keeps its lease, so writes wait for the partition to end or for a handover.
+
+## The sweep of 0.7.0
+
+| Commit | Seeds | Result |
+| --- | --- | --- |
+| 43e18110 | From 900001, stopped after about ten minutes | 902376 failed: [C363](bugs/C363-storage-let-go-under-a-read.md) |
+| a261f86a | 900001 to 910000 | No invariant broken, in 1,213 s on 22 cores |
+| a261f86a | 920001 to 920300, with `--zones` | None broken |
+| a261f86a | 930001 to 930150, with `--growth` | **930068 broke `SETTLED_DATES_STAY`** |
+
+In 930068 a group grew from one member to three. Then **two of those three** went back to old disks and were cut off from the third, so a writer went on from t = 16.
+The [promises](../docs/reference/promises.md#what-is-assumed) allow one. `GrowthSimulation.anyMinority` means to draw a minority of the members, but takes half of the storage nodes, among which is a keeper that is no member.
+So the fault is the scenario's. It is not yet mended: it should count only members.
