@@ -145,6 +145,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | [What the fixes since 0.5.0 cost](cost-of-the-fixes.md) | That release and its fixes, timed in turn |
 | [What the new rules cost](cost-of-right-answers.md) | The main job beside 0.6.0, after the entity type and the new serial stage |
 | [0.5.0 on 32 cores](figures-0.5.0.md) | The main job beside the commit before this release's last changes |
+| [0.7.0 against rivals](rivals-0.7.0.md) | Datomic, PostgreSQL and 0.6.0, and a query that failed once |
 | [0.5.0 against rivals](rivals-0.5.0.md) | Datomic and PostgreSQL, and a worklist that became slower |
 | [Admitted failures of reads](admitted-reads.md) | What was fixed, what cannot be, and what is still untraced |
 | [One rule for a slow source](one-rule-for-a-slow-source.md) | A blocking call under one watchdog, which rules for late calls proved needed, and noticing overload on full cores |

@@ -19,6 +19,29 @@ A cell varies up to twofold between runs, so only what lost in every pair is lis
 
 Over HTTP that p99 fell from 850 and 2,900 ms to 40 and 160. A command takes about 0.7 s in both, and none of its cells differs by a fifth. Import, `verify`, backup and restore are level.
 
+## On an idle machine
+
+`2f0ff918` and `bdb4532d` took turns on 8 of 32 cores, three times each, with other benchmarks on the rest.
+
+| ms | 0.6.0 | Now |
+| --- | --- | --- |
+| **Pull of a small claim, Java** | 0.024, 0.011, 0.020 | 0.23, 0.23, 0.21 |
+| **The same by `entity`** | 0.012, 0.009, 0.009 | 0.20, 0.21, 0.20 |
+| **Its `datoms`** | 0.008, 0.007, 0.007 | 0.013, 0.050, 0.016 |
+| **Its history** | 0.42, 0.24, 0.26 | 0.38, 0.45, 0.36 |
+| The same with its components | 0.46, 0.24, 0.30 | 0.31, 0.34, 0.31 |
+| **Pull of 10,000 referrers** | 72, 27, 25 | 74, 47, 66 |
+| Pull of a small claim, HTTP | 3.7, 1.8, 2.6 | 2.9, 3.6, 3.0 |
+| `with` on it, HTTP | 5.5, 4.7, 7.4 | 5.0, 5.6, 5.0 |
+| A read's p99 beside a sweep, Java | 3.1, 1.7, 1.4 | 1.1, 3.6, 1.2 |
+
+So three of the earlier losses cannot be told from noise. A large `with` over HTTP lost in every pair, with 60, 42 and 55 ms against 38, 31 and 34. It had not before, and was not traced.
+
+The bold ones have one cause, and **none was mended.** In 0.6.0 a peer on its relay's machine read the relay's file, and now it calls. A call to an idle relay takes 0.2 ms there. A peer on another machine always called.
+
+The referrers take up to 40 calls of 256 values. On four crowded cores, a loop of that pull was level from about its 40th round, at 24 to 39 ms against 29 to 48. So the loss is in code that is still cold, presumably at both ends.
+A busy spell would not help a first read, since its misses go to the relay too.
+
 ## Embedded claims in `bin/rivals`
 
 Both ran under today's driver, with 5,000 claims. These are thousands of reads for a processor second on 8 threads, from one run each.
@@ -29,5 +52,5 @@ Both ran under today's driver, with 5,000 claims. These are thousands of reads f
 | With writes, both at once on the same four cores | 62; **1.6** | 67; 71 | 9.5; **6.9** | 17.0; 19.1 | 0.3; 1.0 |
 | With none, both at once | 81; 100 | 86; 92 | 11.1; **8.7** | 19.9; 18.5 | 1.1; 15 |
 
-With cores of its own the new peer is level or faster. On full cores it went on calling its relay through the first windows, so its [busy spell](short-path.md) had not begun.
+With cores of its own the new peer is level or faster, [on an idle machine too](rivals-0.7.0.md#beside-060). On full cores it went on calling its relay through the first windows, so its [busy spell](short-path.md) had not begun.
 The likely cause is that one queued call bars a spell for a minute. That was not proved, and nor was the loss of large claims there traced.

@@ -152,6 +152,7 @@ Seen:
 - `ZoneNemesisTest` failed once, at 7fc8a7ec, with a load of about 180 on 32 cores. For two minutes `can-lose` found no fit transactor in another zone. Commits took seconds meanwhile, and the log members' writes queued for 100 to 700 ms, so a want of cores is the likely cause.
 - On separate machines, a relay stopped for 190 ms as its heap grew, and relays at times fell silent every 5.2 s: see [500 peers](five-hundred-peers.md).
 - With 20,000 old tokens and eight nodes on three cores, a change of tokens holds commits for 0.5 to 1.4 s. [C350](bugs/C350-old-tokens.md) has the cause.
+- A busy peer's worklist threw in one run of `bin/rivals` in 21, and [its message was lost](rivals-0.7.0.md#a-query-that-failed).
 - `SmallHeapTest` ran out of heap twice on very busy cores. Two uncounted copies have gone since, but the cause is not proved.
 - A peer stayed off its own relay for 30 s after every node was killed: see [the record](record-6ee13088.md).
 - A Java application printed nothing for 20 s after a pause through a change of the log group, in one run of three.

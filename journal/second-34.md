@@ -21,7 +21,7 @@ For 75 drivers that is 30 to 75 core-seconds at one moment, on 14 cores of which
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | p99 of 2 s, ms | 4.3 | 4.1 | 3.5 | 4.7 | 3.0 | 3.3 | 3.1 | 8.0 |
 
-The last window was not traced. The drivers end in it. [Timing the short path](timing-the-short-path.md) has the runs with the driver unchanged.
+The drivers end in [the last window](timing-the-short-path.md#the-last-two-seconds). [Timing the short path](timing-the-short-path.md) has the runs with the driver unchanged.
 
 Wrong guesses:
 
@@ -85,4 +85,7 @@ It took 4.3 s to count enough repeats, 1.5 s to open the runs and 0.8 s to hand 
 ## Java 21
 
 The tests were compiled for it outside the build, with previews on. `RandomPullTest`, `RandomHistoryTest`, `PullTest` and `FamilyTreeTest` passed with 100 seeds.
-A driver on Java 21 read and wrote through a relay for 40 s with every value checked, and the audit passed. The tests of policies and forks need a node in the same process, and ran only on 25.
+A driver on Java 21 read and wrote through a relay for 40 s with every value checked, and the audit passed.
+
+The tests of policies and forks need a node in the same process, and so Java 25. [A script](experiments/policies-on-21/run.sh) runs `RandomPolicyTest` against real nodes instead, and restores them from a backup half way through each seed.
+Every read agreed with the model, in 8 seeds with the peer on Java 21 and in 4 more on 25. The backup is of the whole database, so the fork loses no transaction.

@@ -4,7 +4,7 @@ These were set against 0.6.0, which is `2f0ff918`. Figures are from idle machine
 
 | | Target | 0.6.0 | Now | The measured cause |
 | --- | --- | --- | --- | --- |
-| Commit, median, ms | 2.2 | 2.4, in the run that its host left alone | **[2.4, 2.4, 2.5](timing-the-short-path.md#the-release-beside-060)** | [The sync](commit-tail.md#traced-again), its own and that of the append before. With none it is 1.3. Twice the cores gain nothing |
+| Commit, median, ms | 2.2 | 2.4, in the run that its host left alone | **[2.4, 2.4, 2.5](timing-the-short-path.md#denser-layers-beside-060)** | [The sync](commit-tail.md#traced-again), its own and that of the append before. With none it is 1.3. Twice the cores gain nothing |
 | Commit, p99 | 7 | 10.4 | **8.6, 9.3, 8.4** | The same, on one disk that all nodes share. In one run it was 7.8, with no sync 5.8, and with more cores too 4.2 |
 | Longest stop with no fault, s | 0.1 | 2.5 | 0.06 in 270 s of the full load. **The test of ten minutes has not run** | A cold writer's backlog [lay in its socket](commit-stops.md#the-sockets-backlog-proved-and-ended), which is mended. A new writer still takes up to 0.3 s at first |
 | Longest stop beside one request, s | 0.1 | 35 | **[0.37 and 0.41](import-window.md#a-large-deletion),** for a deletion of 300,000 refs, on crowded cores | Its 900,000 links take 0.2 s in the serial stage, and the log 0.08 |
