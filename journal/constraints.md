@@ -70,3 +70,11 @@ The median was level, but the middle p99 was 15% higher, and so was the processo
 
 **One cause was the standby,** which shares the writer's cores here. It replays every transaction until 50,000 have passed the rules. A replay left out a new entity's key unless that was a string, so a constraint refused any that added a payment.
 Only 41% passed, and the standby worked at the full rate for 41 s and not 17. Had all been refused, it would never have let up. A replay now makes up a UUID too, and all passed. Refused ones count as well.
+
+| With that mended, on another machine, whose host took nothing | Without | With |
+| --- | --- | --- |
+| Commit, median, ms | 2.45, 2.26, 2.40 | 2.45, 2.46, 2.38 |
+| p99 | 7.7, 8.3, 8.5 | 8.7, 9.7, 7.5 |
+| Both transactors' cores | 1.2, 1.1, 1.3 | 1.3, 1.2, 1.3 |
+
+**The aim is met by the middle runs:** the median is 2% higher, and the p99 5%. Single pairs' p99s were 12% and 17% higher and 12% lower, so three runs do not settle that figure to within a tenth.
