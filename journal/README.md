@@ -137,7 +137,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | [Timing the short path](timing-the-short-path.md) | The main job beside 0.6.0 on idle machines, step by step, and what its slowest reads wait for |
 | [Where the time goes](where-the-time-goes.md) | The whole store and the whole load together, beside the limits of the hardware |
 | [500 peers on 220 cores](five-hundred-peers.md) | The whole load on 400 million facts: the limit moves from the relays to slowed machines of peers |
-| [5 billion facts and 500 peers](five-billion-and-five-hundred.md) | The whole store and the whole load for half an hour |
+| [5 billion facts and 500 peers](five-billion-and-five-hundred.md) | The whole store and the whole load for half an hour: the relays hold, and new or slowed peers refuse reads |
 | [Starved peers](starved-peers.md) | Why a peer that is short of cores blamed its relays, a remedy that failed and one that worked |
 | [Small changes to a peer's cost](peer-cost.md) | One change gained and three did not. JVM flags gain more than code |
 | [The slowest hundredth](slowest-requests.md) | Commits wait for relays' saves on a shared disk, and claims for peers' compilers and a relay's collections |

@@ -150,7 +150,7 @@ Seen:
 
 - One record ran on the new read path, at 3bf0d311 (`--seed 7201 --faults readers`, 355,392 calls). Its checker reported no loss or wrong answer. It reported two calls that were overdue, by 0.4 and 0.9 s, while their peer was starved of cores, so the run failed. A time limit ended it before it had tried its planted errors.
 - `ZoneNemesisTest` failed once, at 7fc8a7ec, with a load of about 180 on 32 cores. For two minutes `can-lose` found no fit transactor in another zone. Commits took seconds meanwhile, and the log members' writes queued for 100 to 700 ms, so a want of cores is the likely cause.
-- On separate machines, a relay stopped for 190 ms as its heap grew, and relays at times fell silent every 5.2 s: see [500 peers](five-hundred-peers.md).
+- On separate machines, each peer made a full collection about every 200 s, of 155 ms at the median: see [5 billion facts and 500 peers](five-billion-and-five-hundred.md#why-the-slowest-were-slowest).
 - With 20,000 old tokens and eight nodes on three cores, a change of tokens holds commits for 0.5 to 1.4 s. [C350](bugs/C350-old-tokens.md) has the cause.
 - A busy peer's worklist threw in one run of `bin/rivals` in 21, and [its message was lost](rivals-0.7.0.md#a-query-that-failed).
 - `SmallHeapTest` ran out of heap twice on very busy cores. Two uncounted copies have gone since, but the cause is not proved.

@@ -41,7 +41,7 @@ A stamp is now the step from the instant before, and a number each for its autho
 
 ### Loading them
 
-**The stamps are not saved.** A warm relay loads them backwards, and until then asks storage as before. `varve_relay_stamps_lacking` says how many are left.
+**The stamps are not saved.** A warm relay loads them backwards, and until then asks storage as before. `varve_relay_stamps_lacking` says how many are left. [At full size](five-billion-and-five-hundred.md#starting), an idle relay took about 80 s.
 
 The guess was a quarter of an hour at full size. But each page was a scan of its own, so the loader's quarter of the time went to round trips. One relay loaded 1.18 million, with 4 ms added to each trip, on four cores that the whole cluster shared.
 Each row is one run in a new JVM, and begins with a step of 2 s at the busy pace.

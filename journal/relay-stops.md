@@ -41,4 +41,4 @@ It is still not traced. These guesses were wrong:
 - **Write-back that holds up the machine's network.** One machine wrote 4 MB/s with no sync, while another sent it an echo every 2 ms for 70 s. The six gaps of over 15 ms had no rhythm.
 
 What fits best is the heap again. A relay that makes 6 MB/s of large arrays, as its copies of segments are, needs a new page of 32 MB every 5 s, and that takes about 25 ms.
-The silences came in the relays' first run and not in their second, when their heaps had grown. That is a guess too, which the next run on separate machines can test.
+The silences came in the relays' first run and not in their second, when their heaps had grown. With a fixed heap, [half an hour on separate machines](five-billion-and-five-hundred.md#why-the-slowest-were-slowest) showed no such rhythm. That fits the guess, but had no control.
