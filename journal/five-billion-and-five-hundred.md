@@ -26,7 +26,7 @@ That was the second attempt. In the first, writes collapsed and did not recover.
 
 ## Method
 
-There were 62 virtual machines with 218 cores, in three zones, at a cost of about 350 core-hours. Their traffic went through tunnels that use their own cores. None was exchanged or left out, and each figure is from one run.
+There were 62 virtual machines with 218 cores, in three zones, at a cost of 350 core-hours. Their traffic went through tunnels that use their own cores. None was exchanged or left out, and each figure is from one run.
 The import ran bdb4532d. Every node was then restarted on b36efc656, whose reads and commits are the release's but for [C363](bugs/C363-storage-let-go-under-a-read.md).
 
 | Role | Machines and cores |
@@ -160,6 +160,11 @@ A read starts late when all 32 threads of its peer are taken, as behind a full m
 After the half hour, one relay was killed, and started again 20 s later. **No read failed.** A claim's p99 was 55 ms in the 30 s before, 71 in those 20 s and 87 in the next 30, by when it had not yet finished loading. No zone was lost.
 
 The audit found all 6,467,845 transactions of both attempts in the log, once each and in order, and every driver's evidence agreed with it. The imported store was not put through `verify`.
+
+## The yardstick gave no floor
+
+It ran once, for 70 s after the audit, and **did not carry the load.** Of its writes, 73% failed, and 880 a second were saved. Its claims took 4.3 ms at the median, and 4.6 s at p99, alike on every machine.
+The cause was not traced. It also brought 8.2 KB for a read, where Varve now needs 6.0. So the aim of 1.25 times its p99 cannot be judged, and the idle round trip is the only limit that was measured.
 
 ## Starting
 
