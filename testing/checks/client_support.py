@@ -1,13 +1,17 @@
 """What the checks of the Python client, of Java 21 and of extracts share."""
 
+import importlib
 import subprocess
 import sys
 from functools import cache
 from pathlib import Path
+from types import ModuleType
+from typing import Any
 
 from host_support import PROGRAMS, jar, jdk
-from varve import give_up
+from varve import Cluster, give_up
 
+CLIENT_SOURCES = Path("clients/python/src").resolve()
 JDK_21 = Path.home() / ".varve" / "jdk21"
 
 
@@ -24,3 +28,20 @@ def java_command(program: str, folder: Path, home: Path, *flags: str) -> list[st
     quiet = "-Dslf4j.provider=org.slf4j.helpers.NOP_FallbackServiceProvider"
     options = ["--enable-native-access=ALL-UNNAMED", "-Xmx1g", quiet, *flags]
     return [str(home / "bin/java"), *options, "-cp", f"{jar()}:{classes}", program]
+
+
+def python_client() -> ModuleType:
+    """Imports the checkout's Python client, whose name is also that of the checks' driver."""
+    sys.dont_write_bytecode = True
+    driver = sys.modules.pop("varve")
+    sys.path.insert(0, str(CLIENT_SOURCES))
+    try:
+        return importlib.import_module("varve")
+    finally:
+        sys.path.pop(0)
+        sys.modules["varve"] = driver
+
+
+def connect(client: ModuleType, running: Cluster, **options: Any) -> Any:
+    urls = [node["url"] for node in running.nodes("peer")]
+    return client.connect(urls, token=(running.folder / "token").read_text(), **options)
