@@ -14,9 +14,9 @@ import sys
 from pathlib import Path
 
 CHECKS = Path(__file__).resolve().parent
-KNOWN_ISSUES = Path("docs/reference/known-issues.md")
+KNOWN_ISSUES = Path("README.md")
 TIME_LIMIT = ("timeout", "--verbose", "--foreground", "--kill-after=30", "480")
-ISSUE = re.compile(r"^\| ([LWCS]\d+) \|.*\| `([\w.`, ]*)` \|$", re.MULTILINE)
+ISSUE = re.compile(r"^\| ([LWCS]\d+) \|.*\|([^|\n]*)\|$", re.MULTILINE)
 MARK = re.compile(r'@ExpectedToFail\(\s*(?:value =\s*)?"([LWCS]\d+)')
 
 
@@ -26,8 +26,8 @@ def marked_bugs() -> set[tuple[str, str]]:
     return {(bug, file.stem) for file in files for bug in MARK.findall(file.read_text("utf-8"))}
 
 
-def has_lane(script: str) -> bool:
-    return (CHECKS / script).is_file() and script.removesuffix(".py") in Path("testing/lanes.txt").read_text()
+def is_script(test: str) -> bool:
+    return test.endswith(".py") and os.access(CHECKS / test, os.X_OK)
 
 
 def main() -> None:
@@ -35,12 +35,12 @@ def main() -> None:
     parser.add_argument("script", nargs="?", help="such as crl_refresh")
     name = parser.parse_args().script
     rows = ISSUE.findall(KNOWN_ISSUES.read_text())
-    issues = [(bug, test) for bug, tests in rows for test in tests.split("`, `")]
+    issues = [(bug, test.strip(" `")) for bug, tests in rows for test in tests.split(",")]
     if name is None:
         marked = marked_bugs()
         if unlisted := marked - set(issues):
             sys.exit(f"{KNOWN_ISSUES} lacks {sorted(unlisted)}")
-        if untested := [bug for bug, test in issues if (bug, test) not in marked and not has_lane(test)]:
+        if untested := [bug for bug, test in issues if (bug, test) not in marked and not is_script(test)]:
             sys.exit(f"{KNOWN_ISSUES} names no test that runs and is expected to fail for {', '.join(untested)}")
         return
 

@@ -13,6 +13,9 @@ LOGS = Path("target/test-logs")
 # Only a lane that hangs comes near this.
 TIME_LIMIT = ["timeout", "--verbose", "--kill-after=30", "40m"]
 OWN_NETWORK = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+# Nodes and servers leave their lane's process group, but inherit this variable.
+MARK = "VARVE_TEST_LANE"
+CLEAN_UP_SECONDS = 10
 
 
 @dataclass(eq=False)
@@ -32,6 +35,10 @@ class Lane:
     def log(self) -> Path:
         return LOGS / f"{self.name}.log"
 
+    @property
+    def mark(self) -> str:
+        return f"{os.getpid()}/{self.name}"
+
 
 def can_isolate() -> bool:
     return bool(shutil.which("unshare")) and not subprocess.run([*OWN_NETWORK, "true"], capture_output=True).returncode
@@ -44,11 +51,27 @@ def start(lane: Lane, cores: list[int], isolate: bool) -> subprocess.Popen:
         return subprocess.Popen(
             [*TIME_LIMIT, *pinned, *network, *lane.command],
             cwd=lane.folder,
+            env=os.environ | {MARK: lane.mark},
             stdin=subprocess.DEVNULL,
             stdout=log,
             stderr=log,
             start_new_session=True,
         )
+
+
+def processes_of(lane: Lane) -> list[int]:
+    found = []
+    for file in Path("/proc").glob("[0-9]*/environ"):
+        with contextlib.suppress(OSError):
+            if f"{MARK}={lane.mark}".encode() in file.read_bytes().split(b"\0"):
+                found.append(int(file.parent.name))
+    return found
+
+
+def kill_what_is_left(lane: Lane) -> None:
+    for pid in processes_of(lane):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
 
 
 def run(lanes: list[Lane]) -> None:
@@ -79,6 +102,7 @@ def run(lanes: list[Lane]) -> None:
                     lane.status, lane.seconds = process.returncode, time.monotonic() - started
                     free = sorted(free + cores)
                     del running[lane]
+                    kill_what_is_left(lane)
                     verdict = "FAILED" if lane.status else "ok"
                     print(
                         f"{verdict:7}{lane.name:24}{lane.seconds:5.0f} s on {len(cores):2} cores, from {started - began:4.0f} s"
@@ -87,3 +111,11 @@ def run(lanes: list[Lane]) -> None:
         for process, _, _ in running.values():
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(process.pid, signal.SIGTERM)
+        deadline = time.monotonic() + CLEAN_UP_SECONDS
+        try:
+            for process, _, _ in running.values():
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    process.wait(deadline - time.monotonic())
+        finally:
+            for lane in running:
+                kill_what_is_left(lane)

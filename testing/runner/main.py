@@ -28,6 +28,7 @@ from lanes import LOGS, Lane
 CLASSES, COMMANDS = "build-classes", "build-commands"
 BUILD_CORES = 8
 MODULE_CORES = 2
+SCRIPT_CORES = 6
 SLOWEST_SHOWN = 15
 
 
@@ -42,9 +43,18 @@ class Row(NamedTuple):
 
 
 def read_table(tree: list[TestClass]) -> list[Row]:
-    """Gives each class to the first line that names it, or else to a row for its module."""
+    """Gives each class to the first line that names it, or else to a row for its module.
+
+    A script of testing/checks that no line names gets a row that runs by name.
+    """
     lines = [line for line in Path("testing/lanes.txt").read_text().splitlines() if line and line[0] != "#"]
     defaults = [f"{name} {MODULE_CORES} - junit {name}" for name in sorted({each.module.name for each in tree})]
+    words_used = {word.removesuffix(";") for line in lines for word in line.split()}
+    defaults += [
+        f"{script.stem} {SCRIPT_CORES} named,online PATH=~/.varve/sql/bin:$PATH testing/checks/run.py {script.stem}"
+        for script in sorted(Path("testing/checks").glob("*.py"))
+        if os.access(script, os.X_OK) and script.stem != "run" and script.stem not in words_used
+    ]
     rows: list[Row] = []
     for number, line in enumerate(lines + defaults):
         name, cores, flags, command = line.split(maxsplit=3)
