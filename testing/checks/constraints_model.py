@@ -69,12 +69,12 @@ class State:
     def declared(self, *rules: str) -> list[Fact]:
         return sorted(((e[1:], rule, v) for e, rule, v in self.facts if rule in rules), key=str)
 
-    def reach(self, e: int) -> set[Fact]:
-        """What db/retractEntity retracts."""
+    def reach(self, e: int, facts: set[Fact]) -> set[Fact]:
+        """Those of some facts that db/retractEntity covers."""
         gone = {e}
         while more := {v for x, a, v in self.facts if x in gone and short(a) == "parts"} - gone:
             gone |= more
-        return {f for f in self.facts if f[0] in gone or (is_ref(f[1]) and f[2] in gone)}
+        return {f for f in facts if f[0] in gone or (is_ref(f[1]) and f[2] in gone)}
 
     def clerk_reads(self, e: Any, a: str) -> bool:
         return short(a) != "secret" and bool(self.facts & {(e, a.split("/")[0] + "/region", "north")})
@@ -95,14 +95,15 @@ class Change:
     @staticmethod
     def of(before: State, ops: list[tuple[Any, ...]]) -> "Change":
         change = Change(before)
-        for op, e, *rest in ops:
+        # Deletions come last, since they contradict any assertion that they cover.
+        for op, e, *rest in sorted(ops, key=lambda op: op[0] == "db/retractEntity"):
             if op == "db/add":
                 change.asserted.add((e, *rest))
                 change.retracted |= set() if is_many(rest[0]) else before.of(e, rest[0]) - {(e, *rest)}
             elif op == "db/retract":
                 change.retracted |= before.of(e, rest[0]) if len(rest) == 1 else {(e, *rest)}
             elif op == "db/retractEntity":
-                change.retracted |= before.reach(e)
+                change.retracted |= before.reach(e, before.facts | change.asserted)
             else:
                 change.withheld.add((e, rest[0], rest[2]))
         return change

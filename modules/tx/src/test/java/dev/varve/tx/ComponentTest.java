@@ -11,6 +11,8 @@ import dev.varve.model.Position;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ComponentTest {
   private final Ledger ledger =
@@ -86,6 +88,36 @@ class ComponentTest {
             "-1.1 note/body top",
             "-1.2 note/body reply",
             "-2.0 claim/related 1.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{:claim/number \"C-3\" :claim/related [1048576]}",
+        "{:claim/number \"C-3\" :claim/related [1048578]}",
+        "{:claim/number \"C-3\" :pay/split [1048576 5]}",
+        "{:db/id 1048576 :claim/notes [{:note/body \"new\"}]}",
+        "{:note/body \"new\" :claim/_notes 1048577}",
+        "[:db/add 1048576 :claim/amount 5]",
+        "[:db/cas 1048577 :note/body \"top\" \"edited\"]",
+        "[:db/retract 1048576 :claim/notes 1048577] [:db/add 2097152 :claim/notes 1048577]"
+      })
+  void nothingNewOutlivesARetractedEntity(String addition) {
+    ledger.tx(
+        "{:db/ident :pay/split :db/valueType :tuple :db/cardinality :one :db/tupleTypes [:ref :long]}");
+    String deletion = "[:db/retractEntity [:claim/number \"C-1\"]]";
+    for (String both : List.of(deletion + addition, addition + deletion)) {
+      assertThat(ledger.refusal(both))
+          .startsWith("contradiction")
+          .contains("which this transaction retracts");
+    }
+    assertThat(ledger.tx(addition)).isNotEmpty();
+  }
+
+  @Test
+  void aTransactionMaySayWhatItDeleted() {
+    assertThat(ledger.tx("[:db/retractEntity 1048576] [:db/add \"db/tx\" :claim/related 1048576]"))
+        .contains("-1.0 claim/number C-1");
   }
 
   @Test

@@ -317,6 +317,20 @@ public class ExtensionTest {
   }
 
   @Test
+  void aSpecLetsGoOfAnAttributeByAnyOfItsNames() {
+    ledger.tx("[:db/add :claim/status :db/ident :claim/state]");
+    for (String held : List.of(":claim/status", ":claim/state", ":claim/status :claim/state")) {
+      for (String name : List.of(":claim/status", ":claim/state")) {
+        ledger.tx("{:db/ident :claim/valid :db.entity/attrs [:claim/number " + held + "]}");
+        String claim = "{:claim/number \"C-1\" :db/ensure :claim/valid}";
+        assertThat(ledger.refusal(claim)).startsWith("check");
+        ledger.tx("[:db/retract :claim/valid :db.entity/attrs " + name + "]");
+        assertThat(ledger.tx(claim)).isEmpty();
+      }
+    }
+  }
+
+  @Test
   void anAttributePredicateChecksNewValues() {
     ledger.tx("[:db/add :claim/amount :db.attr/preds amount/positive]");
     assertThat(ledger.refusal("{:claim/amount 0}"))

@@ -38,6 +38,7 @@ enum Difference {
   TOTAL_WITHOUT_AN_ENTITY("would count equal values once"),
   TUPLES_OF_TWO_TYPES("a (tuple of|list, each) .*(never meets|here, and) a (tuple of|list, each)"),
   TWO_SWAPS("by a second call or swap"),
+  LEFT_OF_A_RETRACTED_ENTITY("which this transaction retracts"),
   UNIQUE_WITHOUT_AN_INDEX("unique-without-index"),
   REVERSE_KEY_IN_A_NESTED_MAP("Unable to resolve entity: :item/_"),
   NESTED_MAP_WITH_A_UNIQUE_VALUE("invalid-nested-entity"),

@@ -8,6 +8,7 @@ import dev.varve.model.ConflictException;
 import dev.varve.model.ConstraintKind;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
+import dev.varve.model.Keyword;
 import dev.varve.model.Scan;
 import dev.varve.model.Values;
 import dev.varve.tx.Declared.Rule;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Works out the net facts of a plan: it checks swaps, expands retractions, refuses contradictions,
@@ -70,6 +72,7 @@ final class Changes {
     changes.checkUnchanged();
     changes.expand(minder);
     changes.reduce(composites);
+    changes.retractions.checkNothingIsLeft(changes.net);
     changes.checkUniqueness();
     if (plan.viewer == null || plan.viewer.admin()) {
       PolicyOperations.check(reads, plan, changes.net);
@@ -88,21 +91,24 @@ final class Changes {
   }
 
   /**
-   * Returns the values that a retraction or a swap means. A constraint is stored in the words of
-   * whoever declared it, and with the names of that time, so it is found by what it asks for.
+   * Returns the values that a retraction or a swap means. A constraint or a spec is stored in the
+   * words of whoever declared it, and with the names of that time, so it is found by what it asks
+   * for.
    */
   private List<Object> meant(Ref entity, Attribute attribute, Object given, Place place) {
     ConstraintKind kind = ConstraintKind.named(attribute.ident());
-    if (kind == null) {
+    Predicate<Object> isMeant;
+    if (kind != null) {
+      Function<Object, Rule> rule =
+          v -> Declarations.rule(db.schema(), resolver.id(entity), kind, v, place);
+      isMeant = v -> rule.apply(v).asksAs(rule.apply(given));
+    } else if (attribute.id() == BuiltIns.ENTITY_ATTRS) {
+      Attribute required = db.schema().attribute((Keyword) given);
+      isMeant = v -> required != null && required.equals(db.schema().attribute((Keyword) v));
+    } else {
       return List.of(given);
     }
-    Function<Object, Rule> rule =
-        v -> Declarations.rule(db.schema(), resolver.id(entity), kind, v, place);
-    List<Object> alike =
-        held(entity, attribute).stream()
-            .map(Datom::v)
-            .filter(v -> rule.apply(v).asksAs(rule.apply(given)))
-            .toList();
+    List<Object> alike = held(entity, attribute).stream().map(Datom::v).filter(isMeant).toList();
     return alike.isEmpty() ? List.of(given) : alike;
   }
 

@@ -29,6 +29,7 @@ final class Retractions {
   private final List<Change> asked;
   private final Map<Reads.Field, List<Datom>> fields = new HashMap<>();
   private final Limits.Tally ofFields = new Limits.Tally();
+  private Map<Long, Place> doomed = Map.of();
 
   /** Takes the list that it adds to. */
   Retractions(Reads reads, List<Change> asked) {
@@ -57,7 +58,7 @@ final class Retractions {
 
   /** Retracts entities that exist, with their components and every ref to any of them. */
   void entities(Plan plan, Resolver resolver, FunctionRunner minder) {
-    Map<Long, Place> doomed = withComponents(plan.retractEntities, resolver);
+    doomed = withComponents(plan.retractEntities, resolver);
     Limits.Tally ofRefs = new Limits.Tally();
     new TupleRefs(reads, doomed.keySet(), plan.surveys, minder)
         .forEach((fact, target) -> {
@@ -80,9 +81,38 @@ final class Retractions {
     }
   }
 
+  /**
+   * Refuses a new fact of an entity that goes, or a new ref to it, which would outlive it. The
+   * transaction's own facts may say what it deleted.
+   */
+  void checkNothingIsLeft(List<Change> net) {
+    if (doomed.isEmpty()) {
+      return;
+    }
+    for (Change change : net) {
+      if (change.added()
+          && change.attribute().tupleAttributes().isEmpty()
+          && !Ids.isTransaction(change.e())) {
+        checkStays(change.e(), change, " is asserted of");
+        for (long target : TupleRefs.targets(change.attribute(), change.v())) {
+          checkStays(target, change, " refers to");
+        }
+      }
+    }
+  }
+
+  private void checkStays(long e, Change change, String how) {
+    Place deletion = doomed.get(e);
+    if (deletion != null) {
+      throw change.contradiction(
+          Change.retraction(change.e(), change.attribute(), change.v(), deletion),
+          how + " entity " + e + ", which this transaction retracts");
+    }
+  }
+
   /** Returns each entity that goes, with the operation that takes it: a call, if any does. */
   private Map<Long, Place> withComponents(List<Plan.RetractEntity> named, Resolver resolver) {
-    Map<Long, Place> doomed = new LinkedHashMap<>();
+    Map<Long, Place> going = new LinkedHashMap<>();
     Limits.Tally tally = new Limits.Tally();
     for (Plan.RetractEntity retract :
         named.stream().sorted(Comparator.comparing(one -> !one.place().isRead())).toList()) {
@@ -93,7 +123,7 @@ final class Retractions {
         if (Ids.isTransaction(e)) {
           throw place.invalid("entity " + e + " is a transaction, which cannot be retracted");
         }
-        Place earlier = doomed.putIfAbsent(e, place);
+        Place earlier = going.putIfAbsent(e, place);
         if (earlier == null) {
           for (Datom fact : db.facts(e)) {
             tally.add(fact.v());
@@ -109,7 +139,7 @@ final class Retractions {
         }
       }
     }
-    return doomed;
+    return going;
   }
 
   private void retract(Datom fact, Change.Cause cause, Place place) {

@@ -33,6 +33,7 @@ final class Transaction {
   private final List<Fact> asserted = new ArrayList<>();
   private final Set<List<Object>> swapped = new LinkedHashSet<>();
   private final List<Fact> retracted = new ArrayList<>();
+  private final Set<Long> deleted = new TreeSet<>();
 
   Transaction(Snapshot before) {
     this.before = before;
@@ -105,9 +106,8 @@ final class Transaction {
     Object v = resolved(a, op.v());
     switch (op.verb()) {
       case "db/retractEntity" -> {
-        Set<Long> tree = before.tree(e);
-        retract(fact ->
-            tree.contains(fact.e()) || (fact.a().isRef() && tree.contains((Long) fact.v())));
+        deleted.addAll(before.tree(e));
+        retract(this::namesDeleted);
       }
       case "db/retract" -> {
         if (v == null) {
@@ -138,6 +138,10 @@ final class Transaction {
     }
   }
 
+  private boolean namesDeleted(Fact fact) {
+    return deleted.contains(fact.e()) || (fact.a().isRef() && deleted.contains((Long) fact.v()));
+  }
+
   private boolean holdsOnly(long e, Definition a, @Nullable Object expected) {
     List<Object> held = before.values(e, a.first());
     return expected == null
@@ -153,6 +157,7 @@ final class Transaction {
     List<Fact> added = new ArrayList<>();
     for (Fact fact : asserted) {
       if (retracted.stream().anyMatch(fact::is)
+          || namesDeleted(fact)
           || asserted.stream().anyMatch(other -> replaces(other, fact))) {
         causes.add("contradiction");
       }
