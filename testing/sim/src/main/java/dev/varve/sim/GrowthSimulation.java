@@ -138,10 +138,16 @@ public final class GrowthSimulation implements LongFunction<Outcome> {
   private static Map<String, Copy> anyMinority(Rig rig, List<Map<String, Copy>> steps) {
     RandomGenerator random = rig.world.random();
     rig.referee.count("old disks of several memberships");
-    List<String> members = new ArrayList<>(steps.getLast().keySet());
-    Collections.shuffle(members, random);
+    List<String> storage =
+        rig.setup.cluster().nodes(Role.STORAGE).stream().map(Cluster.Node::name).toList();
+    List<String> members = storage.subList(0, storage.size() - Setup.LATER_KEEPERS);
+    List<String> chosen = new ArrayList<>(steps.getLast().keySet());
+    Collections.shuffle(chosen, random);
+    chosen = chosen.subList(0, chosen.size() / 2);
+    // Half of all storage can be most of the members, which is past the promises.
+    chosen.removeAll(chosen.stream().filter(members::contains).skip(members.size() / 2).toList());
     Map<String, Copy> copies = new TreeMap<>();
-    for (String name : members.subList(0, members.size() / 2)) {
+    for (String name : chosen) {
       Copy old =
           Chance.among(
               random, steps.stream().flatMap(step -> Stream.ofNullable(step.get(name))).toList());

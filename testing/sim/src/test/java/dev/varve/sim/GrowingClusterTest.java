@@ -39,6 +39,13 @@ class GrowingClusterTest {
     assertThat(outcomes).anyMatch(run -> run.coverage().containsKey("old client started afresh"));
   }
 
+  @Test
+  void oldDisksOfSeveralMembershipsAreAMinorityOfTheMembers() {
+    Outcome outcome = SOUND.runGrowing(930_068);
+    assertThat(outcome.coverage()).containsKey("old disks of several memberships");
+    assertThat(outcome.broken()).isNull();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "WRITING_TO_A_FORMER_GROUP,false",
