@@ -61,15 +61,17 @@ public final class Edn {
     return out.toString();
   }
 
-  /** As {@link #print}, a piece at a time, so that a streamed collection is never held whole. */
+  /** As {@link #print}, a piece at a time, so that no collection or text is held whole. */
   public static void print(@Nullable Object data, Consumer<String> pieces) {
     StringBuilder out = new StringBuilder();
     print(
         out,
         data,
         full -> {
-          pieces.accept(full.toString());
-          full.setLength(0);
+          if (full.length() > PIECE_CHARACTERS) {
+            pieces.accept(full.toString());
+            full.setLength(0);
+          }
         });
     pieces.accept(out.toString());
   }
@@ -78,10 +80,11 @@ public final class Edn {
       StringBuilder out, @Nullable Object data, Consumer<StringBuilder> drain) {
     switch (data) {
       case null -> out.append("nil");
-      case String text -> quote(out, text);
-      case Symbol symbol when !readsBack(symbol) -> quote(out.append("#symbol "), symbol.text());
+      case String text -> quote(out, text, drain);
+      case Symbol symbol when !readsBack(symbol) ->
+          quote(out.append("#symbol "), symbol.text(), drain);
       case Keyword keyword when !readsBack(keyword) ->
-          quote(out.append("#keyword "), keyword.text());
+          quote(out.append("#keyword "), keyword.text(), drain);
       case Keyword unused -> out.append(data);
       case Symbol unused -> out.append(data);
       case Long unused -> out.append(data);
@@ -91,11 +94,11 @@ public final class Edn {
       case Float unused -> out.append(data);
       case BigDecimal number -> out.append(number).append('M');
       case BigInteger number -> out.append(number).append('N');
-      case Instant instant -> quote(out.append("#inst "), Instants.format(instant));
-      case LocalDate date -> quote(out.append("#date "), date.toString());
-      case UUID uuid -> quote(out.append("#uuid "), uuid.toString());
-      case Bytes bytes -> quote(out.append("#bytes "), bytes.toString());
-      case URI uri -> quote(out.append("#uri "), uri.toString());
+      case Instant instant -> quote(out.append("#inst "), Instants.format(instant), drain);
+      case LocalDate date -> quote(out.append("#date "), date.toString(), drain);
+      case UUID uuid -> quote(out.append("#uuid "), uuid.toString(), drain);
+      case Bytes bytes -> quote(out.append("#bytes "), bytes.toString(), drain);
+      case URI uri -> quote(out.append("#uri "), uri.toString(), drain);
       case TempId id ->
           out.append("#db/id [:")
               .append(id.partition())
@@ -116,6 +119,7 @@ public final class Edn {
       }
       default -> throw VarveException.invalid("EDN has no form for " + data.getClass().getName());
     }
+    drain.accept(out);
   }
 
   /** Java can make any keyword, and EDN has none whose name starts with a digit after its slash. */
@@ -147,17 +151,15 @@ public final class Edn {
     out.append(open);
     for (Object item : items) {
       print(out.append(separator), item, drain);
-      if (out.length() > PIECE_CHARACTERS) {
-        drain.accept(out);
-      }
       separator = " ";
     }
     out.append(close);
   }
 
-  private static void quote(StringBuilder out, String text) {
+  private static void quote(StringBuilder out, String text, Consumer<StringBuilder> drain) {
     out.append('"');
     for (int i = 0; i < text.length(); ) {
+      drain.accept(out);
       int c = text.codePointAt(i);
       i += Character.charCount(c);
       switch (c) {

@@ -7,13 +7,17 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
 import dev.varve.model.TempId;
+import dev.varve.model.ValueCodec;
 import dev.varve.model.VarveException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -115,6 +119,20 @@ class EdnTest {
     assertThatThrownBy(() -> Edn.parse(piece.repeat(100_000)))
         .isInstanceOfSatisfying(
             VarveException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_LARGE));
+  }
+
+  @Test
+  void noCollectionOrTextIsHeldWhole() {
+    Map<Long, Long> numbers = new HashMap<>();
+    LongStream.range(0, 100_000).forEach(n -> numbers.put(n, n));
+    String text = "\u0001\uD83D\uDE00".repeat(100_000);
+    for (Object data : List.of(text, numbers, Map.of(text, List.of(numbers)))) {
+      List<String> pieces = new ArrayList<>();
+      Edn.print(data, pieces::add);
+      assertThat(pieces.stream().mapToInt(String::length).max().orElseThrow()).isLessThan(70_000);
+      pieces.forEach(ValueCodec::wellFormed);
+      assertThat(Edn.parse(String.join("", pieces))).isEqualTo(data);
+    }
   }
 
   @Test

@@ -184,7 +184,7 @@ public final class Calls {
       }
       try (ReplyBuffer start = first.body();
           SpooledReply spooled = new SpooledReply(rows)) {
-        spooled.spool(start, call.replyFormat);
+        spooled.spool(start, call.replyFormat, () -> buffer(call));
         return sendParts(call, spooled, encode(call, spooled), outlet);
       }
     } finally {

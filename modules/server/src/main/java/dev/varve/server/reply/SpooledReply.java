@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * A streamed reply that goes to disk before any of it is sent, so that it can state its length.
@@ -25,10 +26,10 @@ public final class SpooledReply implements StreamedReply {
   }
 
   /** Takes the part that has already been made, and then makes the rest. */
-  public void spool(ReplyBuffer first, Format format) {
+  public void spool(ReplyBuffer first, Format format, Supplier<ReplyBuffer> parts) {
     append(first);
     while (!rows.hasEnded()) {
-      try (ReplyBuffer part = new ReplyBuffer(null, 0)) {
+      try (ReplyBuffer part = parts.get()) {
         rows.fill(part, format);
         append(part);
       }
