@@ -113,6 +113,11 @@ public final class Extract {
       boolean restatesAll = last == null && mayBeAnAncestors(request.since(), since, source.info());
       Manifest manifest =
           write(source, request.groups(), t, since, restatesAll, typing, folder, notes);
+      if (since == t && manifest.tables().stream().anyMatch(table -> table.rows() > 0)) {
+        throw VarveException.invalid(
+            "rows have to be written again, after a withholding or a restore, and would not replace those that t = %d has already. Extract up to a later moment, or without --since"
+                .formatted(t));
+      }
       folder.publish(manifest);
       return new Result(folder.pathOf(manifest), manifest, true);
     }

@@ -427,6 +427,23 @@ class IncrementalTest {
   }
 
   @Test
+  void anExtractThatEndsWhereItStartsRepeatsNoRow() throws Exception {
+    long t =
+        warehouse.transact("[{:claim/number 1 :claim/status \"card\"}]", "[[:db/enableRights]]");
+    warehouse.extract(t, null);
+    assertThat(warehouse.extract(ofNoChange(t, "empty")).manifest().facts()).isZero();
+    warehouse.transact("[[:db/withhold [:claim/number 1] :claim/status 2]]");
+
+    assertThatThrownBy(() -> warehouse.extract(ofNoChange(t, "again")))
+        .hasMessageContaining("later moment");
+    assertThat(dir.resolve("again")).isDirectoryNotContaining(Files::isDirectory);
+  }
+
+  private Extract.Request ofNoChange(long t, String folder) {
+    return new Extract.Request(dir.resolve(folder), t, t, null, Map.of());
+  }
+
+  @Test
   void aChoiceOfPlacesIsRefusedIfNoExtractWouldRememberIt() throws Exception {
     long t = warehouse.extract(null, null).manifest().t();
     warehouse.transact("[" + attribute("fx/rate", "bigdec", "") + "]");
