@@ -338,6 +338,17 @@ class ReadLogTest {
         .containsExactly(true, true, null);
   }
 
+  /** Release 0.6.0 reads no hashes but its own, and looks for just this text before the request. */
+  @Test
+  void aReleaseThatCannotReadALinesHashesTakesItToMentionEverything() throws IOException {
+    http.ok("transact", "{'data': [{'claim/number': 'C-1'}]}");
+    http.ok("query", "{'query': '[:find ?n :where [_ :claim/number ?n]]'}");
+
+    assertThat(Files.readAllLines(files().getLast()).getLast())
+        .containsSubsequence(",\"foundMore\":true", ",\"request\":");
+    assertThat(http.ok("reads", "{'mentions': ['C-2']}", admin).column("call")).isEmpty();
+  }
+
   @Test
   void aSearchFindsAClaimWhereverAReplyShowedIt() {
     http.ok(

@@ -96,31 +96,35 @@ final class ReadRow {
     return spelled >= 0 ? spelled : request;
   }
 
-  /** Adds what a reply showed, unless that is nothing. */
+  /**
+   * Adds what a reply showed, unless that is nothing. Hashes come with {@code foundMore}, which
+   * then speaks only to a release that cannot read them.
+   */
   static Reply withFound(Reply row, Found found) {
     String hashes = found.encode();
     return row.withOptional("found", hashes.isEmpty() ? null : hashes)
-        .withOptional("foundMore", found.hasMore() ? true : null);
+        .withOptional("foundMore", (found.hasMore() || !hashes.isEmpty()) ? true : null);
   }
 
   /** Tells whether a line's reply may have shown a value with any of these hashes. */
   static boolean mayHaveFound(String line, Set<Integer> hashes) {
     int sent = sentAt(line);
-    if (line.lastIndexOf(FOUND_MORE, sent) >= 0) {
-      return true;
-    }
     int field = line.lastIndexOf(FOUND, sent);
     int from = field + FOUND.length();
-    return field >= 0
-        && Found.decode(line.substring(from, line.indexOf('"', from))).anyMatch(hashes::contains);
+    return field < 0
+        ? line.lastIndexOf(FOUND_MORE, sent) >= 0
+        : Found.decode(line.substring(from, line.indexOf('"', from))).anyMatch(hashes::contains);
   }
 
   /** Returns a line without its hashes, which only a search needs. */
   static String withoutFound(String line) {
     int field = line.lastIndexOf(FOUND, sentAt(line));
-    return field < 0
-        ? line
-        : line.substring(0, field) + line.substring(line.indexOf('"', field + FOUND.length()) + 1);
+    if (field < 0) {
+      return line;
+    }
+    int end = line.indexOf('"', field + FOUND.length()) + 1;
+    return line.substring(0, field)
+        + line.substring(line.startsWith(FOUND_MORE, end) ? end + FOUND_MORE.length() : end);
   }
 
   /** Reads a line. A request that is large, or that JSON cannot give back, comes as its text. */

@@ -144,7 +144,9 @@ class RightsTest {
           .contains("\"afterRows\":1")
           .satisfies(row -> assertThat(found(row)).containsAll(Found.hashesOf("C-2")));
       ann.query("SELECT c0.number FROM " + String.join(", ", ProtocolTest.aliases(13)));
-      assertThat(port.logged().getLast()).contains("\"foundMore\":true");
+      assertThat(port.logged().getLast())
+          .contains("\"foundMore\":true")
+          .doesNotContain("\"found\"");
     }
   }
 
