@@ -665,6 +665,7 @@ components:
         voting: { type: boolean }
         misplacedSegments: { type: integer, format: int64 }
         segmentsInOneZone: { type: integer, format: int64 }
+        logFounding: { type: boolean }
         logInOneZone: { type: boolean }
         zoneLossStopsWrites: { type: boolean }
         keeperListFormat: { type: integer, format: int64 }
@@ -742,6 +743,7 @@ components:
         voting: { type: boolean }
         misplacedSegments: { type: integer, format: int64 }
         segmentsInOneZone: { type: integer, format: int64 }
+        logFounding: { type: boolean }
         logInOneZone: { type: boolean }
         zoneLossStopsWrites: { type: boolean }
         keeperListFormat: { type: integer, format: int64 }

@@ -1,5 +1,7 @@
 # L55: a peer that knew the present group believed a former group's writer
 
+**It is open** for a group that grew under 0.6.0 or earlier, until its database is moved.
+
 Found by the simulation, once a former group's clients lived on: seeds 1,000,009, 11, 30 and 43 of the first 50 with `--growth`.
 
 **How it showed.** A host ran from an image of the time before its group grew. A sound peer acknowledged writes through its transactor, under numbers that were taken, and passed on its conflicts. On the real programs, in one run, it acknowledged two writes that were then lost.
@@ -22,7 +24,7 @@ Its peer and transactor answer from the image's history, and acknowledge writes 
 The image's processes have the same programs, disks and messages in both. They acknowledge writes in the first, so they do in the second. A later release can change only bytes that the image has replaced, or processes that it does not reach. An HTTP caller runs none of our code.
 Only something outside the image, such as a firewall, can stop it. Merging its writes afterwards is no fix either, since their numbers have been given twice.
 
-`EarlyReleaseTest.theImageAcknowledgesNothingToItsOwnClients` pins that, and is expected to fail. It shows that an image with this release does the same.
+`PreviousReleaseTest.theImageAcknowledgesNothingToItsOwnClients` pins that, and is expected to fail. It shows that an image with this release does the same.
 
 **Upgraded callers believed it too.** With the real 0.5.0 on the image and the present cluster file, `varve import` exited with 0, and its transaction was later gone. There were two causes.
 
@@ -49,3 +51,17 @@ That stays, with an upgrade step, since a backup takes its settled date from the
 
 A group [no longer grows](../growth-limit.md) so far that a former one could run within the promised counts. A database of one or two members moves by backup and restore, and its old image is then another database.
 A cluster that grew earlier stays exposed until it is moved, which `varve status` asks for. `testing/checks/moved_database.py` follows the manual, and then starts the image at the new cluster's addresses.
+
+## An all-clear for a past that was not on record
+
+A model that reproduced what the journal admits shrank a group to one under 0.6.0, and grew it to three. `status` said that it needed no move, and one old image then lost a write. `GroupHistory` judged the lists that it had, and 0.6.0 kept only the first and the last change.
+
+Now `status` asks for a move unless each list follows from the one before. A change adds two to the generation. A recovery hides the count, so its list must lie within the one before: members do not return, so no smaller list can lie between those.
+`status` also took a cluster file with only founders for proof that nothing had changed, though the file may be old. Now most members must say so, by `logFounding` in their health, or it asks storage.
+
+**Cost.** A group that had three or more changes under 0.6.0 is asked to move, even if each only replaced a member. With storage down, `needsMoving` is null for every cluster.
+
+**Why no more can be done.** The image has the bytes of a cluster of one member that was switched off, and hears nobody. That cluster must take writes when it is switched on, so the image does.
+A new release could make every lone member wait for its operator once. But an image has its own programs, and the operator who starts it would give the same word.
+
+**Tests.** Three cases of `GrowthLimitTest` failed first. `regrown_group_loses_writes_after_all_clear.py` shows the advice. `theImageAcknowledgesNothingToItsOwnClients` had been deleted with 0.5.0's protocol. It is back, and is expected to fail.

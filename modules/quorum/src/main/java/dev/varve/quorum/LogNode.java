@@ -359,6 +359,10 @@ public final class LogNode implements AutoCloseable {
         "1 if this node is in the group",
         a -> a.store().group().includes(host.name()) ? 1 : 0);
     gauge("log_voting", "1 if this node votes", a -> a.standing().isVoting() ? 1 : 0);
+    gauge(
+        "log_founding",
+        "1 if the group is still the one that founded the database",
+        a -> a.store().group().generation() == 0 ? 1 : 0);
     gauge("log_epoch", "The highest epoch promised", a -> a.store().promised());
     gauge("log_committed_t", "The last committed t here", a -> a.store().chain().committed().t());
     gauge("log_trimmed_t", "The t up to which the tail is trimmed", a -> a.store().trimmedT());

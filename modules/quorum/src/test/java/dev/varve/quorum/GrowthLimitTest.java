@@ -117,11 +117,37 @@ class GrowthLimitTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 1234 12345, false", "3, 12345 123456, true", "3, 1 123, true", "2, 123, true"})
+  @CsvSource({
+    "3, 1234 12345, false",
+    "3, 124 125, false",
+    "3, 12345 123456, true",
+    "3, 1 123, true",
+    "2, 123, true",
+    "3, 12 1 14 145, true",
+    "3, 124 125 126, true"
+  })
   void whatAnEarlierReleaseLeftIsJudgedByItsFoundersAndLastChange(
       int founders, String steps, boolean overgrown) {
     Rig rig = founded(founders);
     List.of(steps.split(" ")).forEach(step -> rig.await(rig.changeAsBefore(members(rig, step))));
     assertThat(rig.await(rig.admin().overgrowth()).isPresent()).isEqualTo(overgrown);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"123, 3, 126, false", "12 1 14 145, 5, 146, true"})
+  void aRecoveryAndALaterChangeDoNotHideThatThePastIsUnseen(
+      String steps, String lost, String repaired, boolean unseen) {
+    Rig rig = founded(3);
+    List.of(steps.split(" ")).forEach(step -> rig.await(rig.changeAsBefore(members(rig, step))));
+    rig.host("s" + lost).kill();
+    rig.start("s1");
+    rig.run(500);
+    assertThat(rig.await(rig.admin().recoverWithout("s" + lost))).isTrue();
+    rig.run(1000);
+    rig.await(rig.changeAsBefore(members(rig, repaired)));
+    assertThat(rig.await(rig.admin().overgrowth()).isPresent()).isEqualTo(unseen);
+
+    change(rig, repaired.replace('6', '7'));
+    assertThat(rig.await(rig.admin().overgrowth()).isPresent()).isEqualTo(unseen);
   }
 }

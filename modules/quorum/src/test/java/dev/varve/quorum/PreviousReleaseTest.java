@@ -24,6 +24,7 @@ import dev.varve.storage.tail.TailClient;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Members beside 0.6.0, and on what it left, for which these tests stand in. */
 class PreviousReleaseTest {
@@ -113,5 +114,18 @@ class PreviousReleaseTest {
     TailClient peer = new TailClient(rig.world.host("peer", Role.PEER), rig.cluster);
     assertThat(rig.failure(peer.glance("r", 0))).isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(rig.failure(rig.admin().refs().read("r"))).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "L55: an image's own programs acknowledge writes that are later given up",
+      withExceptions = AssertionError.class)
+  void theImageAcknowledgesNothingToItsOwnClients() {
+    rig.write(grown.writer(), 3, 5);
+    grown.later().forEach(name -> rig.host(name).kill());
+    grown.putBack(_ -> true);
+    var own = new QuorumClient(rig.world.host("old", Role.TRANSACTOR), rig.fileOf(1), Rig.SMALL);
+    var saved = own.log().acquire("old", true).thenCompose(log -> log.append(Rig.batch(3, "lost")));
+    assertThat(rig.failure(saved)).isNotNull();
   }
 }

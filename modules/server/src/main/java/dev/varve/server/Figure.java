@@ -18,6 +18,7 @@ enum Figure {
   SQL_PORT("sqlPort", "sql_port", false),
   MEMBER("member", "log_member", true),
   VOTING("voting", "log_voting", true),
+  FOUNDING("logFounding", "log_founding", true),
   MISPLACED_SEGMENTS("misplacedSegments", "segments_misplaced", false),
   SEGMENTS_IN_ONE_ZONE("segmentsInOneZone", "segments_in_one_zone", false),
   LOG_IN_ONE_ZONE("logInOneZone", "log_in_one_zone", true),

@@ -13,6 +13,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.server.Server;
 import dev.varve.server.format.Format;
+import dev.varve.storage.tail.Group;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -20,8 +21,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -69,7 +72,7 @@ public final class Status implements Callable<Integer> {
         writer == null
             && nodes.stream().anyMatch(node -> node.is("voting"))
             && askStorage(dir, false, admin -> new Recovery(admin, dir.cluster()).isUnfinished());
-    Optional<String> overgrowth = overgrowth(dir, writer != null);
+    Optional<String> overgrowth = overgrowth(dir, nodes, writer != null);
     if (json) {
       status.put("db", database(dir, nodes));
       status.put("recoveryUnfinished", recoveryUnfinished);
@@ -117,8 +120,16 @@ public final class Status implements Callable<Integer> {
   }
 
   /** Says that the log group has outgrown its earlier members, or that this is not known. */
-  private static Optional<String> overgrowth(ClusterDir dir, boolean hasWriter) {
-    if (dir.cluster().nodes(Role.STORAGE).stream().allMatch(Cluster.Node::log)) {
+  private static Optional<String> overgrowth(
+      ClusterDir dir, List<Client.Health> nodes, boolean hasWriter) {
+    // This copy of the cluster file may be older than a change, so only members can rule one out.
+    Set<String> unchanged =
+        nodes.stream()
+            .filter(node -> node.is("voting") && node.is("logFounding"))
+            .map(node -> node.node().name())
+            .collect(Collectors.toSet());
+    if (dir.nodes(Role.STORAGE).stream().allMatch(Cluster.Node::log)
+        && Group.founding(dir.cluster()).isQuorum(unchanged::contains)) {
       return Optional.empty();
     }
     return hasWriter

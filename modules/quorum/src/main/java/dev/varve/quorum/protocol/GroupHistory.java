@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * The lists of members that a log group has had, and how far they let it grow. It does no I/O.
@@ -35,6 +36,7 @@ public record GroupHistory(List<Members> lists) {
   private static final String MOVE =
       """
       Move the database to a new cluster:
+        touch D/retired
         varve down --dir D
         varve backup --dir D --to B
         varve restore --from B --dir D2 --storage %d --credentials-from D
@@ -128,7 +130,7 @@ public record GroupHistory(List<Members> lists) {
         .anyMatch(later -> oldDisksAllowed(later.names.size()) >= allowed);
   }
 
-  /** Says what to do if the group has grown as only earlier releases let it. */
+  /** Says what to do if the group has grown as only earlier releases let it, or may have. */
   public Optional<String> overgrowth() {
     int size = present().size();
     boolean overgrown =
@@ -136,11 +138,29 @@ public record GroupHistory(List<Members> lists) {
             || lists.stream()
                 .map(Members::names)
                 .anyMatch(old -> present().containsAll(old) && old.size() <= oldDisksAllowed(size));
-    return overgrown
-        ? Optional.of(
-            "The log group has outgrown its earlier members, whose old images could accept writes that are then lost. "
-                + MOVE.formatted(size > FEWEST_TO_GROW ? MOST : FEWEST_TO_GROW))
-        : Optional.empty();
+    if (!overgrown && isWhole()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        (overgrown
+                ? "The log group has outgrown"
+                : "An earlier release made changes that are not on record, so the log group may have outgrown")
+            + " its earlier members, whose old images could accept writes that are then lost. "
+            + MOVE.formatted(size > FEWEST_TO_GROW ? MOST : FEWEST_TO_GROW));
+  }
+
+  /**
+   * Tells whether each list follows from the one before. A change adds two to the generation. A
+   * recovery starts the count again, and brings in no member.
+   */
+  private boolean isWhole() {
+    return IntStream.range(1, lists.size())
+        .allMatch(i -> {
+          Members before = lists.get(i - 1);
+          Members after = lists.get(i);
+          return after.generation - before.generation <= 2
+              || (!Group.hasChanged(after.generation) && before.names.containsAll(after.names));
+        });
   }
 
   private int founders() {

@@ -65,6 +65,10 @@ public record Group(long generation, List<Member> members, List<Member> next) {
 
   /** Tells whether this group may have {@linkplain #hasLeftBehind left one behind}. */
   public boolean hasChanged() {
+    return hasChanged(generation);
+  }
+
+  public static boolean hasChanged(long generation) {
     return generation % (1 << 24) >= 2;
   }
 
