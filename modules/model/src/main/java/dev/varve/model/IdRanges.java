@@ -45,6 +45,12 @@ public record IdRanges(long firstFamily, long annexes, long firstNamed) {
     return drawn(lastFamily, lastNamed, bound -> bound - 1);
   }
 
+  /** Tells whether a family lies so far past the last that only a fork can have led to it. */
+  public static boolean isSkip(long lastFamily, long family) {
+    return family - lastFamily
+        > (Ids.family(Ids.FIRST_TRANSACTION) - lastFamily) / FAMILY_PARTS / 2;
+  }
+
   private static IdRanges drawn(long lastFamily, long lastNamed, LongUnaryOperator below) {
     long families = (Ids.family(Ids.FIRST_TRANSACTION) - lastFamily) / FAMILY_PARTS + 1;
     long annexes = families / 4 + 1;

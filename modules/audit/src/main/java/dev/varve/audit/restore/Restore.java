@@ -3,6 +3,7 @@ package dev.varve.audit.restore;
 import dev.varve.audit.source.BackupContents;
 import dev.varve.audit.source.BackupSource;
 import dev.varve.audit.verify.Findings;
+import dev.varve.audit.verify.JoinCheck;
 import dev.varve.audit.verify.Verifier;
 import dev.varve.index.refusal.RefusalRefs;
 import dev.varve.index.root.Catalog;
@@ -33,6 +34,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -57,6 +59,7 @@ public final class Restore {
 
   private final LaterRights rights;
   private boolean clockAccepted;
+  private BooleanSupplier parentHasStoodStill = () -> false;
 
   private Restore(RestorePoint point) {
     this.rights = new LaterRights(point.end.t());
@@ -90,6 +93,12 @@ public final class Restore {
     if (!problems.isEmpty()) {
       throw VarveException.corrupt(
           "the backup is damaged, and nothing was restored:\n  " + String.join("\n  ", problems));
+    }
+    String join = JoinCheck.find(point.backup).orElse(null);
+    if (join != null && !point.isNamed) {
+      throw VarveException.corrupt(join + ". Nothing was restored");
+    } else if (join != null) {
+      progress.accept("Going on, though " + join);
     }
     return restore;
   }
@@ -133,6 +142,14 @@ public final class Restore {
     clockAccepted = true;
   }
 
+  /**
+   * Has it lose no dates if the parent is known to have taken no write since the backup's end. That
+   * is asked once those dates have passed, and may throw to end the restore.
+   */
+  public void keepDatesIf(BooleanSupplier parentHasStoodStill) {
+    this.parentHasStoodStill = parentHasStoodStill;
+  }
+
   /** Tells whether the database comes back importing. */
   public boolean isImporting() {
     return !point.end.live();
@@ -170,7 +187,11 @@ public final class Restore {
     Catalog catalog =
         putSegments(admin, new SegmentClient(admin, cluster, quorum.refs()), progress);
     long restoredMicros = patiently(admin, () -> fillLog(admin, quorum, catalog.log().lastT()));
-    DatabaseInfo shared = point.parent().restoredAs(cluster.database(), point.end, restoredMicros);
+    Position known =
+        parentHasStoodStill.getAsBoolean() && point.end.live()
+            ? new Position(point.end.t(), restoredMicros, true)
+            : point.end;
+    DatabaseInfo shared = point.parent().restoredAs(cluster.database(), known, restoredMicros);
     DatabaseInfo database = isNew ? shared : shared.drawn(admin.secrets());
     set(admin, quorum.refs(), IdRanges.REF, inheritance.ranges(admin.random()).encode());
     listRefusals(admin, quorum.refs());
@@ -226,10 +247,19 @@ public final class Restore {
 
   private DatabaseInfo finishedEarlier(DatabaseInfo found) {
     DatabaseInfo.Fork fork = found.forkFrom(parent.id());
-    if (fork == null || fork.t() != point.end.t()) {
+    if (fork == null) {
       throw VarveException.invalid("storage already holds the database " + found.id());
     }
+    if (fork.t() != point.end.t()) {
+      throw endedEarlierAt(fork.t());
+    }
     return found;
+  }
+
+  private VarveException endedEarlierAt(long t) {
+    return VarveException.invalid(
+        "an earlier try has got to t = %1$d, and cannot now end at t = %2$d: restore into a new directory, or give --as-of %1$d"
+            .formatted(t, point.end.t()));
   }
 
   /** Returns the catalog that lists them. */
@@ -275,8 +305,14 @@ public final class Restore {
     Frame lastSealed = sealedT == 0 ? null : read(sealedT - 1, 1).frames().getFirst();
     try (LogWriter writer = admin.await(quorum.restoreLog(lastSealed))) {
       Position reached = writer.start();
+      if (reached.t() > end.t()) {
+        throw endedEarlierAt(reached.t());
+      }
       for (long t = Math.max(reached.t(), sealedT); t < end.t(); ) {
         Batch batch = read(t, APPEND_BYTES);
+        if (batch.frames().getFirst().instantMicros() <= reached.settledMicros()) {
+          throw endedEarlierAt(reached.t());
+        }
         admin.await(writer.append(batch));
         t = batch.end().t();
       }

@@ -18,9 +18,13 @@ public final class RestorePoint {
   final BackupSource backup;
   public final Position end;
 
-  private RestorePoint(BackupSource backup, Position end) {
+  /** Whether an operator chose this end, and so has accepted what the backup lacks. */
+  final boolean isNamed;
+
+  private RestorePoint(BackupSource backup, Position end, boolean isNamed) {
     this.backup = backup;
     this.end = end;
+    this.isNamed = isNamed;
   }
 
   /**
@@ -33,7 +37,7 @@ public final class RestorePoint {
           "%s. Nothing was restored. Get the lost files back, or accept that end with --as-of %d"
               .formatted(String.join(". Also, ", losses), backup.lastT()));
     }
-    return new RestorePoint(backup, backup.acknowledged());
+    return new RestorePoint(backup, backup.acknowledged(), false);
   }
 
   /** Ends with a transaction. */
@@ -43,14 +47,15 @@ public final class RestorePoint {
     }
     Position last = backup.acknowledged();
     if (t == last.t()) {
-      return new RestorePoint(backup, last);
+      return new RestorePoint(backup, last, true);
     }
     // Every date before the next transaction keeps its answer, unless an import may go on in them.
     return new RestorePoint(
         backup,
         last.live()
             ? new Position(t, instantOf(backup, t + 1) - 1, true)
-            : CatalogPrefix.positionAt(t, backup));
+            : CatalogPrefix.positionAt(t, backup),
+        true);
   }
 
   /** Ends with the last transaction at or before a date. */
@@ -83,7 +88,7 @@ public final class RestorePoint {
 
   /** Returns text that tells this from any other that an interrupted restore could go on with. */
   public String fingerprint() {
-    return backup.fingerprint() + (end.t() == backup.contents.end().t() ? "" : "-" + end.t());
+    return backup.fingerprint() + (end.t() >= backup.contents.end().t() ? "" : "-" + end.t());
   }
 
   /**

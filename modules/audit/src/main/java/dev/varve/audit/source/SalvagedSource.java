@@ -152,8 +152,6 @@ public final class SalvagedSource extends DatabaseSource {
     if (log.hasJournal() && (log.era() < database.era() || !usesJournals)) {
       risks.add("Every journal is from before a recovery");
     }
-    log.outdated()
-        .forEach(one -> risks.add("The journal of " + one.name() + " is from before a recovery"));
     if (log.group().era() > database.era()) {
       risks.add(
           "A recovery began, and no folder says how it ended. So this is saved as the database from before it, and may have transactions that it gave up");

@@ -233,10 +233,11 @@ public final class StoppedSource extends DatabaseSource {
 
   @Override
   public Position acknowledged() {
-    if (!log.isWhole()) {
+    if (!log.isWhole() || missedRecovery().isPresent()) {
+      List<String> causes = Stream.concat(losses().stream(), missedRecovery().stream()).toList();
       throw VarveException.corrupt(
           "the folders end at t = %d, and more may have been acknowledged. %s. If those disks are gone for good, use --salvage"
-              .formatted(log.lastT(), String.join(". ", losses())));
+              .formatted(log.lastT(), String.join(". ", causes)));
     }
     if (log.certain().t() < log.lastT()) {
       throw new VarveException(
@@ -270,6 +271,13 @@ public final class StoppedSource extends DatabaseSource {
         : certain;
   }
 
+  /** A node that is no member may be all that is left to show a recovery. */
+  private Optional<String> missedRecovery() {
+    return log.era() < Math.max(log.group().era(), rememberedDatabase().era())
+        ? Optional.of("Every member's journal is from before a recovery that a folder knows of")
+        : Optional.empty();
+  }
+
   List<String> losses() {
     return log.group().everyone().stream()
         .map(Group.Member::name)
@@ -286,7 +294,7 @@ public final class StoppedSource extends DatabaseSource {
 
   @Override
   public List<String> disagreements() {
-    return log.disagreements();
+    return Stream.concat(log.disagreements().stream(), missedRecovery().stream()).toList();
   }
 
   @Override

@@ -20,9 +20,12 @@ import dev.varve.audit.source.NodeMemo;
 import dev.varve.audit.source.StoppedSource;
 import dev.varve.audit.store.FolderStore;
 import dev.varve.audit.store.MemoryStore;
+import dev.varve.audit.verify.JoinCheck;
 import dev.varve.index.log.Stretch;
+import dev.varve.index.log.StretchWriter;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.run.RunRef;
+import dev.varve.index.run.write.RunWriter;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
@@ -57,6 +60,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -154,6 +158,102 @@ class RecoveryTest {
     rig.world.disk("storage-2").restore(before);
 
     assertSalvages(rig, child, log, "storage-2", "storage-3");
+  }
+
+  /** The old disk's catalog has the higher version, and its sealed log meets the newer journals. */
+  @ParameterizedTest
+  @ValueSource(strings = {"storage-2", "storage-2 storage-3"})
+  void aStoppedClustersBackupHasTheRecoveredHistoryOrIsRefused(String oldDisks) throws IOException {
+    Map<String, SimDisk.Image> old = copyDisks();
+    rig.write(6);
+    Map<String, SimDisk.Image> givenUp = copyDisks();
+    recoverOn(old);
+    DatabaseInfo child = finish();
+    rejoinFirstMember();
+    rig.start(Role.TRANSACTOR);
+    Connection peer = connect();
+    LongStream.range(100, 110).forEach(n -> peer.transact(Rig.note(n)));
+    rig.settle();
+    List<Frame> log = logOf(rig.running());
+    rig.stop(Role.STORAGE, Role.TRANSACTOR);
+    List<String> names = List.of(oldDisks.split(" "));
+    names.forEach(name -> rig.world.disk(name).restore(givenUp.get(name)));
+
+    StoppedSource folders = rig.stopped(_ -> {});
+    NavigableMap<String, byte[]> files = new TreeMap<>();
+    Runnable backup = () -> Backup.run(folders, new MemoryStore(rig.admin, files), _ -> {});
+    assertThat(Rig.problems(folders))
+        .anyMatch(problem -> problem.contains("storage-2") && problem.contains("recovery"));
+    if (names.size() > 1) {
+      assertThatThrownBy(backup::run).hasMessageContainingAll("storage-2", "recovery", "--salvage");
+    } else {
+      backup.run();
+      assertThat(logOf(open(files))).isEqualTo(log);
+      assertThat(open(files).catalog().root().database()).isEqualTo(child);
+      assertThat(JoinCheck.find(open(files))).isEmpty();
+    }
+  }
+
+  @Test
+  void norIsItTakenFromOldMembersIfAKeeperRemembersTheRecovery() throws IOException {
+    Map<String, SimDisk.Image> old = copyDisks();
+    recoverOn(old);
+    finish();
+    SalvageTest.keepMemo(rig, "storage-3");
+    writeOnceAndStop(rig);
+    rig.world.disk("storage-1").restore(rig.world.disk("storage-3").copy());
+    SalvageTest.loseJournal(rig, "storage-1");
+    old.forEach((name, image) -> rig.world.disk(name).restore(image));
+
+    assertThatThrownBy(rig.stopped(_ -> {})::acknowledged).hasMessageContaining("recovery");
+  }
+
+  /** Release 0.7.0 made such backups. The later history adds entities, or only changes one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBackupThatJoinsTwoHistoriesIsRestoredOnlyToANamedEnd(boolean addsEntities) {
+    Map<String, SimDisk.Image> old = copyDisks();
+    rig.write(6);
+    rig.settle();
+    NavigableMap<String, byte[]> files = new TreeMap<>();
+    long joinT = backUp(files);
+    assertThat(JoinCheck.find(open(files))).isEmpty();
+    recoverOn(old);
+    finish();
+    rig.start(Role.TRANSACTOR);
+    Connection peer = connect();
+    for (int n = 0; n < 8; n++) {
+      peer.transact(
+          "[{:claim/number \"C-%d\" :claim/reserve %d}]".formatted(addsEntities ? 50 + n : 1, n));
+    }
+    BackupSource parents = open(files);
+    BackupPieces pieces =
+        new BackupPieces(rig.admin, new MemoryStore(rig.admin, files), new DatabaseInfo(parent));
+    StretchWriter tail =
+        new StretchWriter(
+            rig.admin,
+            pieces::put,
+            StretchWriter.Sizes.defaults(),
+            RunWriter.Throttle.NONE,
+            new SegmentId.Job(0, 1),
+            parents.contents.log().tree());
+    rig.running().stored.replay(joinT, joinT + 2, tail::add);
+    tail.finish();
+
+    BackupSource joined = open(files);
+    assertThat(joined.lastT()).isEqualTo(joinT + 2);
+    assertThat(JoinCheck.find(joined).orElseThrow()).contains("transaction " + (joinT + 1));
+    assertThatThrownBy(() -> Restore.checked(RestorePoint.latest(joined), _ -> {}))
+        .hasMessageContainingAll("two histories", "--as-of " + joinT);
+    List<String> notes = new ArrayList<>();
+    Restore.checked(RestorePoint.asOf(joined, joinT + 2), notes::add);
+    assertThat(notes).anyMatch(note -> note.contains("two histories"));
+  }
+
+  private static List<Frame> logOf(DatabaseSource source) {
+    List<Frame> log = new ArrayList<>();
+    source.stored.replay(0, source.lastT(), log::add);
+    return log;
   }
 
   @Test
@@ -276,9 +376,7 @@ class RecoveryTest {
       Rig rig, DatabaseInfo database, List<Frame> log, String... survivors) throws IOException {
     BackupSource backup = SalvageTest.salvage(rig, survivors);
     assertThat(backup.lastT()).isEqualTo(log.getLast().t());
-    List<Frame> saved = new ArrayList<>();
-    backup.stored.replay(0, backup.lastT(), saved::add);
-    assertThat(saved).isEqualTo(log);
+    assertThat(logOf(backup)).isEqualTo(log);
     assertThat(backup.catalog().root().database()).isEqualTo(database);
   }
 

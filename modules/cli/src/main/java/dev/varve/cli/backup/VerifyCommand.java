@@ -1,7 +1,9 @@
 package dev.varve.cli.backup;
 
+import dev.varve.audit.source.BackupSource;
 import dev.varve.audit.source.DatabaseSource;
 import dev.varve.audit.source.StoredSnapshot;
+import dev.varve.audit.verify.JoinCheck;
 import dev.varve.audit.verify.Verifier;
 import dev.varve.cli.data.Evidence;
 import dev.varve.cli.directory.AccessSeal;
@@ -73,7 +75,9 @@ public final class VerifyCommand implements Callable<Integer> {
       report = Verifier.verify(source, kept, Console::note);
       requireNone(
           report.problems(), report, report.damaged() ? ErrorCode.CORRUPT : ErrorCode.UNAVAILABLE);
-      if (backup == null && !dir().isEmbedded()) {
+      if (source instanceof BackupSource copy) {
+        requireNone(JoinCheck.find(copy).stream().toList(), report, ErrorCode.CORRUPT);
+      } else if (!dir().isEmbedded()) {
         requireNone(accessProblems(source), report, ErrorCode.CORRUPT);
       }
       Db verified =

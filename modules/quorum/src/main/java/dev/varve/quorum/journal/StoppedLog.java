@@ -79,10 +79,7 @@ public final class StoppedLog implements LogTail, RefReader {
     this(cluster, disks, false);
   }
 
-  /**
-   * For a salvage, it does without sectors that cannot be read, and even without any log. It then
-   * sets aside the journals that are {@link #outdated}.
-   */
+  /** For a salvage, it does without sectors that cannot be read, and even without any log. */
   public StoppedLog(Cluster cluster, Map<String, ? extends Disk> disks, boolean salvage)
       throws IOException {
     Group newest = Group.founding(cluster);
@@ -103,11 +100,11 @@ public final class StoppedLog implements LogTail, RefReader {
         .removeIf(m -> !group.includes(m.getKey()) || m.getValue().held.files().isEmpty());
     long era = era();
     members.forEach((name, member) -> {
-      if (salvage && member.era() < era && !member.held.damage().isFormer()) {
+      if (member.era() < era && !member.held.damage().isFormer()) {
         outdated.add(new Outdated(name, member.era(), member.committed()));
       }
     });
-    members.values().removeIf(member -> salvage && member.era() < era);
+    members.values().removeIf(member -> member.era() < era);
     members.forEach((name, member) -> {
       if (member.held.damage().isFormer() || group.hasLeftBehind(member.held.state().group())) {
         former.add(name);
@@ -146,6 +143,9 @@ public final class StoppedLog implements LogTail, RefReader {
   /** Says what a member is known to have lost. */
   public List<String> lost(String name) {
     Member member = members.get(name);
+    if (outdated.stream().anyMatch(one -> one.name.equals(name))) {
+      return List.of("the log, since its journal is from before a recovery");
+    }
     if (former.contains(name)) {
       return member == null ? List.of() : List.of(Damage.FORMER);
     }
