@@ -6,6 +6,7 @@ Its token is good for both. In the control it names the new database, and the ol
 """
 
 import re
+from pathlib import Path
 
 from host_support import scratch
 from http_support import Findings, post, run
@@ -18,6 +19,9 @@ def main() -> None:
     with scratch() as work, small() as (old, peer):
         saved(peer, [attribute("payment/n", "long")])
         saved(peer, [{"payment/n": 1}])
+        manual = Path("docs/operating/operations.md").read_text().partition("## Moving to a larger cluster")[2]
+        for name in re.findall(r"(?m)^touch D/(\S+)", manual):
+            (old.folder / name).touch()
         cli("down", "--dir", old.folder)
         cli("backup", "--dir", old.folder, "--to", work / "B")
         done = cli(

@@ -209,12 +209,22 @@ public final class BackupSource extends DatabaseSource {
       throw VarveException.invalid(
           "the backup no longer has all that this restore began with: restore into a new directory");
     }
+    UnlistedLog since = UnlistedLog.after(earlier, host, pieces, Set.of());
+    if (since.chain().tree().equals(later.chain().tree())) {
+      since.chain().settle(acknowledged());
+    }
+    // Keys may have been refused though no log was added.
+    List<KeyTable> refused =
+        Stream.concat(since.refusals().stream(), refusalTables().stream())
+            .distinct()
+            .filter(table -> !earlier.refusals().contains(table))
+            .toList();
     return new BackupSource(
         host,
         earlier,
         pieces,
         manifestDamage,
-        UnlistedLog.after(earlier, host, pieces, Set.of()),
+        new UnlistedLog(since.chain(), refused, since.gap()),
         revocations,
         this);
   }

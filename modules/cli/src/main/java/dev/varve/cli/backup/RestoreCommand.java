@@ -28,6 +28,7 @@ import dev.varve.runtime.Role;
 import dev.varve.runtime.system.SteadyClock;
 import dev.varve.server.Server;
 import dev.varve.server.auth.Person;
+import dev.varve.storage.access.AccessList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,8 +100,15 @@ public final class RestoreCommand implements Callable<Integer> {
       BackupSource newest = sources.backup(from, encryption);
       RestorePin pin = new RestorePin(dir);
       KeptCredentials kept = kept(dir, newest);
-      Plan plan = plan(dir, pin.applyTo(newest));
+      List<String> tokens =
+          kept == null || asOf != null
+              ? List.of()
+              : OldCluster.beside(newest, kept.from()).tokens();
+      Plan plan = plan(dir, asOf == null ? pin.applyToWhole(newest) : pin.applyTo(newest));
       Restore restore = plan.restore;
+      if (kept != null && asOf == null) {
+        restore.keepDatesIf(() -> OldCluster.beside(newest, kept.from()).hasStoodStill());
+      }
       checkRights(restore);
       if (acceptClock) {
         restore.acceptClock();
@@ -115,7 +123,10 @@ public final class RestoreCommand implements Callable<Integer> {
           up.port = port;
           up.storage = storage;
           up.initialise(dir, kept);
+        } else if (kept != null) {
+          kept.copyAccessTo(dir);
         }
+        new AccessFiles(dir).adopt(new AccessList(tokens, List.of(), List.of()));
         inheritAccess(dir, newest.access(), restore);
         fill(dir, local, restore, newest.access(), isNew);
       }
@@ -149,7 +160,7 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private Plan checked(ClusterDir dir, BackupSource backup) throws IOException {
-    RestorePoint point = asOf == null ? new RestorePin(dir).endOf(backup) : point(backup, asOf);
+    RestorePoint point = asOf == null ? RestorePoint.latest(backup) : point(backup, asOf);
     checkUnused(dir, point);
     return new Plan(backup, point, Restore.checked(point, Console::note));
   }

@@ -53,17 +53,34 @@ public final class Sources implements AutoCloseable {
     if (dir.isEmbedded()) {
       return folders(dir);
     }
-    List<Cluster.Node> stores = dir.nodes(Role.STORAGE);
-    if (stores.stream()
-            .anyMatch(node ->
-                !Server.isLoopback(node.address()) || dir.pidFile(node.name()).pid() != null)
-        || new Client(dir).health(stores).stream().anyMatch(Client.Health::answered)) {
+    boolean isHere =
+        dir.nodes(Role.STORAGE).stream().allMatch(node -> Server.isLoopback(node.address()));
+    if (dir.isRetired()) {
+      checkStopped(dir);
+    } else if (!isHere || !runningStorage(dir).isEmpty()) {
       Host admin = operator.get();
       closers.push(admin::close);
       return RunningSource.of(admin, dir.cluster(), rate.bytesPerSecond());
     }
     Console.note("The cluster is stopped, so its files are read as they lie");
     return folders(dir);
+  }
+
+  private static List<String> runningStorage(ClusterDir dir) {
+    return new Client(dir)
+        .health(dir.nodes(Role.STORAGE)).stream()
+            .filter(one -> one.answered() || dir.pidFile(one.node().name()).pid() != null)
+            .map(one -> one.node().name())
+            .toList();
+  }
+
+  static void checkStopped(ClusterDir dir) {
+    List<String> running = runningStorage(dir);
+    if (!running.isEmpty()) {
+      throw VarveException.invalid(
+          "the cluster of %s may go on taking writes, since these nodes run: %s"
+              .formatted(dir.root(), String.join(", ", running)));
+    }
   }
 
   StoppedSource folders(ClusterDir dir) throws IOException {

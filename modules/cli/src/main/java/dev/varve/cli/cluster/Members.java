@@ -380,9 +380,10 @@ public final class Members {
       Zones.noteHalf(dir.cluster(), admin);
       revoke(dir, admin, old);
     }
+    boolean stopped;
     try (LocalNodes local = new LocalNodes(dir)) {
       dir.retire(old.name());
-      local.stop(List.of(old));
+      stopped = local.stop(List.of(old)) > 0;
     }
     Console.print(
         old.name()
@@ -394,7 +395,7 @@ public final class Members {
               + old.name()
               + " kept may still be being made up. Before another node goes, run \"varve can-lose NAME --wait\".");
     }
-    if (!Server.isLoopback(old.address())) {
+    if (!Server.isLoopback(old.address()) || (!lost && !stopped)) {
       Console.note("Stop " + old.name() + " on its host." + (heir == null ? "" : " " + SPREAD));
     }
   }

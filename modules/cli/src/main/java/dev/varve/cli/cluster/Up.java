@@ -106,6 +106,7 @@ public final class Up implements Callable<Integer> {
     checkPositive("--index-after", indexAfter);
     try (LocalNodes local = new LocalNodes(dir)) {
       dir.checkNotRestoring();
+      dir.checkNotRetired();
       if (!dir.exists()) {
         initialise(dir, null);
       }

@@ -52,7 +52,7 @@ public record AccessFiles(ClusterDir dir) {
       if (!named(list, name).isEmpty()) {
         throw VarveException.invalid("there is already a token named " + name);
       }
-      markAdded(line);
+      markAdded(List.of(line));
       return new AccessList(List.of(line), List.of(), List.of());
     });
     return secret;
@@ -80,7 +80,7 @@ public record AccessFiles(ClusterDir dir) {
   /** Adds a line, and in the same step revokes any that has its name. */
   public void replace(Token line) {
     extend(list -> {
-      markAdded(line.line());
+      markAdded(List.of(line.line()));
       return new AccessList(List.of(line.line()), named(list, line.name()), List.of());
     });
   }
@@ -93,7 +93,7 @@ public record AccessFiles(ClusterDir dir) {
   /** Adds a list, and vouches for its lines. */
   public void adopt(AccessList list) {
     extend(_ -> {
-      list.tokens().forEach(this::markAdded);
+      markAdded(list.tokens());
       return list;
     });
   }
@@ -215,10 +215,11 @@ public record AccessFiles(ClusterDir dir) {
         list.revokedCertificates());
   }
 
-  private void markAdded(String line) {
+  private void markAdded(List<String> lines) {
     try {
       dir.addedTokens()
-          .write(Stream.concat(dir.addedTokens().read().stream(), Stream.of(line)).toList());
+          .write(
+              Stream.concat(dir.addedTokens().read().stream(), lines.stream()).distinct().toList());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -105,6 +105,17 @@ public record AccessSeal(ClusterDir dir) {
     return problems;
   }
 
+  /** Returns the lines of the cluster's list that its nodes accept. */
+  public List<String> accepted(Function<String, RefReader.Ref> refs) {
+    AccessList shared = AccessList.of(refs.apply(AccessList.REF));
+    AccessList merged = shared.merge(new AccessFiles(dir).read());
+    if (!Seal.isRequired(admin().authority(), merged)) {
+      return shared.tokens();
+    }
+    Set<String> signed = Set.copyOf(sealedLines(refs.apply(Seal.REF), merged).orElse(List.of()));
+    return shared.tokens().stream().filter(signed::contains).toList();
+  }
+
   private List<String> ownLines() {
     List<String> held = new AccessFiles(dir).read().tokens();
     return dir.setting(BEGUN) == null

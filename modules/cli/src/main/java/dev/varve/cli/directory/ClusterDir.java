@@ -196,6 +196,22 @@ public record ClusterDir(Path root) {
     }
   }
 
+  /** Tells whether an operator has said that the whole cluster is never to run again. */
+  public boolean isRetired() {
+    return Files.isRegularFile(retirement());
+  }
+
+  public void checkNotRetired() {
+    if (isRetired()) {
+      throw VarveException.invalid(
+          "this cluster is retired. If no new cluster has taken its place, delete " + retirement());
+    }
+  }
+
+  private Path retirement() {
+    return root.resolve("retired");
+  }
+
   public void retire(String name) throws IOException {
     set(RETIRED + name, true);
   }

@@ -47,17 +47,21 @@ public record Copies(ClusterDir dir) {
             + " directory that \"varve init\" made, or run that again in a new one");
   }
 
+  /** Tells whether this is the very directory from which commands last started the nodes. */
+  public boolean isHome() throws IOException {
+    return dir.root().toRealPath().toString().equals(dir.setting(HOME));
+  }
+
   /** Makes this the directory that runs the nodes, unless the one that it was copied from is. */
   public void claimNodes() throws IOException {
-    Path here = dir.root().toRealPath();
-    String home = dir.setting(HOME);
-    if (here.toString().equals(home)) {
+    if (isHome()) {
       return;
     }
+    String home = dir.setting(HOME);
     if (home != null && isAnother(home)) {
       throw copyOf(home);
     }
-    dir.set(HOME, here);
+    dir.set(HOME, dir.root().toRealPath());
   }
 
   /**

@@ -60,10 +60,8 @@ public record KeptCredentials(ClusterDir from) {
     new AccessFiles(dir).extend(_ -> new AccessList(List.of(), List.of(), theirs));
   }
 
-  /** Fills a directory that is being made. */
-  void copyTo(ClusterDir dir) throws IOException {
-    CertificateAuthority authority = CertificateAuthority.load(from.credentials("authority"));
-    authority.resigned().save(dir.credentials("authority"));
+  /** Adds the tokens and revocations, which may have changed since the directory was made. */
+  public void copyAccessTo(ClusterDir dir) {
     AccessFiles access = new AccessFiles(dir);
     AccessList all = new AccessFiles(from).read();
     // Until an older cluster's credentials are reissued, a sound line may be unsigned.
@@ -80,8 +78,17 @@ public record KeptCredentials(ClusterDir from) {
             all.revokedTokens(),
             all.revokedCertificates());
     // Applications keep their files, whose certificate of the authority may ask for no signatures.
-    access.extend(_ -> checked ? kept : kept.merge(Seal.NO_UNSIGNED));
-    dir.addedTokens().write(kept.tokens());
+    access.extend(_ -> checked ? AccessList.EMPTY : Seal.NO_UNSIGNED);
+    access.adopt(kept);
+    new UnfinishedRevocations(from).read().forEach(new UnfinishedRevocations(dir)::add);
+  }
+
+  /** Fills a directory that is being made. */
+  void copyTo(ClusterDir dir) throws IOException {
+    CertificateAuthority authority = CertificateAuthority.load(from.credentials("authority"));
+    authority.resigned().save(dir.credentials("authority"));
+    copyAccessTo(dir);
+    AccessFiles access = new AccessFiles(dir);
     if (Files.exists(from.adminToken())) {
       SmallFiles.replace(dir.adminToken(), Files.readString(from.adminToken()));
     }
@@ -108,8 +115,6 @@ public record KeptCredentials(ClusterDir from) {
         }
       }
     }
-
-    new UnfinishedRevocations(from).read().forEach(new UnfinishedRevocations(dir)::add);
     dir.set(FORMER_NODES, String.join(",", nodes));
     dir.set(SETTING, from.cluster().database());
   }

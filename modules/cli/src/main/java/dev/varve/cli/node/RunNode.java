@@ -327,6 +327,7 @@ public class RunNode implements Callable<Integer> {
     Address sql = sqlAddress(httpAddress);
     DirectoryDisk disk = openDisk(self);
     ClusterDir beside = new ClusterDir(file.resolveSibling("."));
+    beside.checkNotRetired();
     TokenFile tokenFile = tokens != null ? new TokenFile(tokens) : beside.tokens();
 
     Revocations revoked = Revocations.awaitingCluster(file);
