@@ -160,7 +160,9 @@ def main() -> None:
                 db, token, date = last_try(move, work, found)
             with running(move.new) as peer:
                 theirs = Peer(f"http://{peer.connection.host}:{peer.connection.port}", token)
-                now, then = (post(peer, "query", query=NUMBERS, db=db, **basis) for basis in ({"sync": True}, {"asOf": date}))
+                now, then = (
+                    post(peer, "query", query=NUMBERS, db=db, **basis) for basis in ({"sync": True}, {"asOf": date})
+                )
                 found.expect(post(theirs, "query", query=NUMBERS, db=db).status == 200, "the copy's token works")
         finally:
             for folder in (move.old, move.new):
