@@ -18,6 +18,16 @@ class FillCommandTest {
    */
   private static final Path BACKUP = Path.of("src/test/backups/paid-twice").toAbsolutePath();
 
+  /** Release 0.7.0 gave a second entity a unique URI, beside one that differs in case. */
+  @Test
+  void aUniqueValueWithTwoHoldersIsReported(@TempDir Path home) throws Exception {
+    String backup = BACKUP.resolveSibling("held-twice").toString();
+    Shell.Result verified = new Shell(home).run("verify", "--backup", backup);
+    assertThat(verified.status()).isOne();
+    assertThat(verified.out())
+        .contains(":doc/url is unique, but entities 1048576 and 3145728", "1 in all");
+  }
+
   @Test
   void aConstraintThatSkippedOlderEntitiesIsReportedAndMended(@TempDir Path home) throws Exception {
     Shell varve = new Shell(home);

@@ -21,8 +21,20 @@ public record Scan(
   /** Matches every attribute. */
   public static final int ANY = -1;
 
-  /** One end of a range of values. */
-  public record Bound(Object value, boolean included) {}
+  /** One end of a range of values. Two are equal if an index has them in one place. */
+  public record Bound(Object value, boolean included) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Bound that
+          && included == that.included
+          && Values.key(value).equals(Values.key(that.value));
+    }
+
+    @Override
+    public int hashCode() {
+      return Values.key(value).hashCode();
+    }
+  }
 
   /** Returns a whole index. */
   public static Scan all(Index index) {

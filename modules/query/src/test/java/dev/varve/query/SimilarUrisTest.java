@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.varve.db.DbConfig;
 import dev.varve.model.text.Edn;
 import dev.varve.query.ast.Steering;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,5 +39,20 @@ class SimilarUrisTest {
             Edn.print(
                 Desk.ask(desk.datalog(Steering.NONE), desk.live.latest(), text, RULES).toList()))
         .isEqualTo(answer);
+  }
+
+  @Test
+  void lookupRefsThatAreFetchedTogetherEachFindTheirOwnHolder() {
+    Desk desk = new Desk(1, DbConfig.defaults());
+    desk.transact(
+        "[{:db/ident :doc/url :db/valueType :uri :db/cardinality :one :db/unique :identity}]");
+    desk.transact("[{:doc/url \"a://B\"} {:doc/url \"a://b\"}]");
+    Object refs = Edn.parse("[[:doc/url #uri \"a://B\"] [:doc/url #uri \"a://b\"]]");
+    String text = "[:find [?u ...] :in $ [?d ...] :where [?d :doc/url ?u]]";
+
+    assertThat(
+            Edn.print(
+                Desk.ask(desk.datalog(Steering.NONE), desk.live.latest(), text, refs).toList()))
+        .isEqualTo("[#uri \"a://B\" #uri \"a://b\"]");
   }
 }

@@ -8,6 +8,8 @@ import dev.varve.model.Keyword;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class IdentityTest {
   private final Ledger ledger =
@@ -152,6 +154,28 @@ class IdentityTest {
     assertThat(ledger.refusal("{:claim/number \"C-1\" :claim/related \"typo\"}"))
         .startsWith(
             "invalid data[0].claim/related: the tempid \"typo\" is given no fact of its own");
+  }
+
+  /** Java's own URIs call these two equal. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          :uri                               | "a://h/%2F"     | "a://h/%2f"
+          :uri                               | "a://H/x"       | "a://h/x"
+          :tuple :db/tupleTypes [:uri :long] | ["a://H/x" 1]   | ["a://h/x" 1]
+          """)
+  void aFreeValueDoesNotHideTheHolderOfASimilarOne(String type, String free, String taken) {
+    ledger.tx(
+        "{:db/ident :doc/url :db/cardinality :one :db/index true :db/valueType " + type + "}");
+    ledger.tx("{:doc/url " + taken + "}");
+    String both = "{:doc/url " + free + "} {:doc/url " + taken + "}";
+    String unique = "[:db/add :doc/url :db/unique :db.unique/value]";
+    assertThat(ledger.refusal(both + unique)).startsWith("unique");
+    ledger.tx(unique);
+    assertThat(ledger.refusal(both)).startsWith("unique");
+    assertThat(ledger.tx("{:doc/url " + free + "}")).hasSize(1);
   }
 
   @Test

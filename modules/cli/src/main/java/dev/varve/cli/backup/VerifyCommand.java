@@ -116,6 +116,9 @@ public final class VerifyCommand implements Callable<Integer> {
   private static List<String> unkeptConstraints(Db db) {
     List<String> problems = new ArrayList<>();
     for (Attribute attribute : db.schema().attributes()) {
+      if (attribute.isUnique()) {
+        SharedValues.find(db, attribute).ifPresent(problems::add);
+      }
       if (attribute.isUnique() && !attribute.tupleAttributes().isEmpty()) {
         long lacking = Unfilled.of(attribute, a -> db.scan(Scan.attribute(a))).count();
         if (lacking > 0) {

@@ -8,6 +8,7 @@ import dev.varve.model.Coercion;
 import dev.varve.model.Ids;
 import dev.varve.model.Symbol;
 import dev.varve.model.ValueType;
+import dev.varve.model.Values;
 import dev.varve.model.VarveException;
 import dev.varve.query.ast.Context;
 import dev.varve.query.budget.Budget;
@@ -57,11 +58,12 @@ final class Naming {
         && !Type.canBeStored(tuple.size())) {
       throw VarveException.invalid(Coercion.describe(tuple) + " is not a tuple of 2 to 8 values");
     }
-    Long known = fetched.isEmpty() ? null : fetched.get(List.of(source, name));
+    Long known = fetched.isEmpty() ? null : fetched.get(List.of(source, Values.key(name)));
     long id = known != null && (laterNames || known != Ids.NONE) ? known : names.resolve(name);
     return id != Ids.NONE
         ? new Entity(id)
-        : nobodies.computeIfAbsent(name, unused -> new Entity(Ids.NONE - 1 - nobodies.size()));
+        : nobodies.computeIfAbsent(
+            Values.key(name), unused -> new Entity(Ids.NONE - 1 - nobodies.size()));
   }
 
   /**
@@ -135,7 +137,7 @@ final class Naming {
     try (var unused = budget.allowance().scope()) {
       Db db = context.facts(source);
       Names near = Names.known(budget.fetch(db, Lookups.scans(db, refs)));
-      refs.forEach(ref -> fetched.put(List.of(source, ref), near.resolve(ref)));
+      refs.forEach(ref -> fetched.put(List.of(source, Values.key(ref)), near.resolve(ref)));
     }
     return Unit.UNIT;
   }
