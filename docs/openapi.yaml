@@ -763,3 +763,5 @@ components:
             path: { type: array, items: { type: [string, integer] } }
             expected: { $ref: "#/components/schemas/Value" }
             actual: { $ref: "#/components/schemas/Value" }
+            minAgeMicros: { type: integer, format: int64, description: For attempt -1. The key was last refused at least so long before this reply. }
+            maxAgeMicros: { type: integer, format: int64, description: For attempt -1 if the writer knows it. The key was last refused at most so long before this request arrived. }

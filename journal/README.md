@@ -12,7 +12,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | Part | Entries |
 | --- | --- |
 | The main job | [Where the time goes](where-the-time-goes.md), [the short path](short-path.md), [one walker](one-walker.md), [one rule for a slow source](one-rule-for-a-slow-source.md), [a fault is not overload](a-fault-is-not-overload.md), [a relay's cache](relay-cache.md), [its threads](relay-loops.md) and [its lists](relay-lists.md) |
-| Writing | [Log replication](log-replication.md), [limiting growth](growth-limit.md), [the pipeline](transactor-pipeline.md), [the writer's present](present.md), [final refusals](final-refusals.md) [without words](refusals-without-words.md), [the serial stage](serial-stage.md), [constraints](constraints.md), [takeovers](takeovers.md), [bulk import](bulk-import.md), [CSV](csv.md) |
+| Writing | [Log replication](log-replication.md), [limiting growth](growth-limit.md), [the pipeline](transactor-pipeline.md), [the writer's present](present.md), [final refusals](final-refusals.md) [without words](refusals-without-words.md), [settling a key](settling-a-key.md), [the serial stage](serial-stage.md), [constraints](constraints.md), [takeovers](takeovers.md), [bulk import](bulk-import.md), [CSV](csv.md) |
 | Storing | [The format of runs](run-format.md), [runs or one tree](one-tree.md), [the sealed log](sealed-log.md), [segment placement](segment-placement.md), [zones](zones.md) |
 | Asking | [Datalog](datalog.md), [the entity type](entity-type.md), [reports](reports.md), [SQL's engine](sql-engine.md) and [its port](sql-port.md) |
 | Proving and guarding | [Tamper evidence](tamper-evidence.md), [whole exports](whole-exports.md), [rights](rights.md), [erasure](erasure.md), [backup](backup.md), [forks](forks.md) |

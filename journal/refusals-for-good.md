@@ -1,6 +1,6 @@
 # Keeping refusals for good
 
-The replies are [no longer stored](refusals-without-words.md). The keys are, as below.
+The replies are [no longer stored](refusals-without-words.md). The keys are, as below. A Java refusal now [takes the next attempt](settling-a-key.md).
 
 ## The problem
 

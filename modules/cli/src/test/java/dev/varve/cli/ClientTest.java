@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.varve.cli.client.Client;
 import dev.varve.cli.client.LinePrinter;
 import dev.varve.cli.client.Trust;
-import dev.varve.cli.data.Transact;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.directory.Layout;
 import dev.varve.model.ErrorCode;
@@ -23,8 +22,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -104,57 +101,6 @@ class ClientTest {
     Client client = client(() -> reply(401, "{}"));
     assertThatThrownBy(() -> client.call("/v1/transact", Map.of(), Format.JSON, LIMIT))
         .hasMessageContaining("does not know the token");
-  }
-
-  @Test
-  void aPeerThatTakesNoInquiryDoesNotHideWhyItRefused() throws IOException {
-    AtomicInteger calls = new AtomicInteger();
-    String unknown = "attempt must be at least 0";
-    Client client =
-        client(() -> {
-          String message = calls.getAndIncrement() == 0 ? "bad value" : unknown;
-          return reply(400, "{\"error\":{\"code\":\"invalid\",\"message\":\"" + message + "\"}}");
-        });
-    assertThatThrownBy(
-            () -> Transact.send(client, new HashMap<>(), Format.JSON, LIMIT, false, n -> n + 1))
-        .hasMessage("bad value");
-  }
-
-  /** The inquiry and the first that is sent anew get it too. */
-  @Test
-  void aNewKeyThatIsToldRefusedBeforeIsSentAnewUntilItHearsWhy() throws IOException {
-    Iterator<String> replies =
-        List.of(
-                refusedBefore(0),
-                refusedBefore(0),
-                refusedBefore(1),
-                reply(400, "{\"error\":{\"code\":\"invalid\",\"message\":\"bad value\"}}"))
-            .iterator();
-    Client client = client(replies::next);
-    Map<String, Object> fields = new HashMap<>();
-    assertThatThrownBy(() -> Transact.send(client, fields, Format.JSON, LIMIT, true, n -> n + 1))
-        .hasMessage("bad value");
-    assertThat(fields).containsEntry("attempt", 2L);
-  }
-
-  @Test
-  void butNotForEver() throws IOException {
-    AtomicInteger calls = new AtomicInteger();
-    Client client = client(() -> refusedBefore(calls.getAndIncrement()));
-    assertThatThrownBy(
-            () -> Transact.send(client, new HashMap<>(), Format.JSON, LIMIT, true, n -> n + 1))
-        .hasMessage("refused before");
-    assertThat(calls).hasValue(7);
-  }
-
-  private static String refusedBefore(int highest) {
-    return reply(
-        409,
-        """
-        {"error":{"code":"conflict","message":"refused before","reason":"refused-before",\
-        "path":["attempt"],"expected":0,"actual":%d}}\
-        """
-            .formatted(highest));
   }
 
   @SafeVarargs

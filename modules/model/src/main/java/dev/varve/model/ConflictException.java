@@ -34,11 +34,30 @@ public final class ConflictException extends VarveException {
   public record Detail(
       Reason reason, List<Object> path, @Nullable Object expected, @Nullable Object actual) {}
 
+  /**
+   * How long ago a key was last refused.
+   *
+   * @param minMicros at least so long before the answer that says so
+   * @param maxMicros at most so long before the question, or null if that is not known
+   */
+  public record Age(long minMicros, @Nullable Long maxMicros) {}
+
   private final Detail detail;
+  private final @Nullable Age age;
 
   public ConflictException(String message, Detail detail) {
+    this(message, detail, null);
+  }
+
+  public ConflictException(String message, Detail detail, @Nullable Age age) {
     super(ErrorCode.CONFLICT, message);
     this.detail = detail;
+    this.age = age;
+  }
+
+  /** Only the answer to an inquiry over HTTP has one. */
+  public @Nullable Age age() {
+    return age;
   }
 
   public Detail detail() {

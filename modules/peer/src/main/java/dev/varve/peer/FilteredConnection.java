@@ -16,6 +16,7 @@ import dev.varve.db.Db;
 import dev.varve.db.PastHolders;
 import dev.varve.db.memory.Allowance;
 import dev.varve.db.rights.Rights;
+import dev.varve.model.ConflictException;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.Datom;
 import dev.varve.model.ErrorCode;
@@ -28,6 +29,7 @@ import dev.varve.model.VarveException;
 import dev.varve.model.Viewer;
 import dev.varve.model.merkle.Checkpoint;
 import dev.varve.runtime.Host;
+import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +58,23 @@ public final class FilteredConnection implements Connection {
   /** Tells whether the peer knows of a policy, without waiting for its own writes. Never fails. */
   public boolean hasPolicy() {
     return whole instanceof Peer peer && peer.hasPolicy();
+  }
+
+  /**
+   * Adds to the answer to an inquiry how long ago its key was refused, so that a client can tell
+   * whether that was before its own call. Takes how long the inquiry has been here. Blocks.
+   */
+  public ConflictException dated(ConflictException answer, String key, long waitedMicros) {
+    ConflictException.Detail detail = answer.detail();
+    return whole instanceof Peer peer
+            && detail.reason() == ConflictException.Reason.REFUSED_BEFORE
+            && detail.actual() instanceof Long highest
+            && highest >= 0
+        ? new ConflictException(
+            answer.getMessage(),
+            detail,
+            peer.age(new TxProtocol.Refused(key, highest), waitedMicros))
+        : answer;
   }
 
   @Override

@@ -44,7 +44,7 @@ final class Freshness implements AutoCloseable {
   private final Deque<Goal> goals = new ArrayDeque<>();
   private volatile long currentNs;
   private volatile long overheardNs;
-  private boolean hasBeenCurrent;
+  private volatile boolean hasBeenCurrent;
   private String trouble = "The log group has not answered";
   private volatile boolean closed;
 
@@ -91,6 +91,12 @@ final class Freshness implements AutoCloseable {
       return null;
     }
     return goals.isEmpty() ? trouble : "The log has reached t = " + goals.getLast().reachedT();
+  }
+
+  /** Takes no lock while the peer is current. */
+  boolean isStale() {
+    return !(hasBeenCurrent && host.nowNs() - currentNs <= PeerStatus.MAX_BASIS_AGE.toNanos())
+        && staleBecause() != null;
   }
 
   /** Until the log group answers, a peer cannot tell being behind from there being no writer. */

@@ -51,7 +51,7 @@ final class LogSubscription implements Subscription {
   private volatile CompletableFuture<Position> waiting = new CompletableFuture<>();
   private volatile boolean closed;
   private volatile @Nullable Delivery delivery;
-  private long deliveredT;
+  private volatile long deliveredT;
 
   /** Takes what throws once the connection has closed, which no patience will mend. */
   LogSubscription(
@@ -89,9 +89,12 @@ final class LogSubscription implements Subscription {
     }
   }
 
-  /** A recovery closes the host, which fails each of its tasks as unavailable. */
+  /** Closing the connection, as a recovery does too, fails each of its tasks as unavailable. */
   private CompletableFuture<Long> failed(Throwable failure) {
     VarveException e = VarveException.from(failure);
+    if (closed && e.code() == ErrorCode.UNAVAILABLE) {
+      return CompletableFuture.completedFuture(deliveredT);
+    }
     return CompletableFuture.failedFuture(
         e.code() == ErrorCode.UNAVAILABLE && host.network().era().hasPassed()
             ? new VarveException(ErrorCode.LOST_HISTORY, e.getMessage(), e)
@@ -105,6 +108,9 @@ final class LogSubscription implements Subscription {
       if (!closed) {
         host.awaitAtMost(LONGEST_WAIT, waiting);
         waiting.complete(follower.position());
+      }
+      if (closed) {
+        break;
       }
       Iterable<Transaction> rest =
           patiently(() -> connection.log(connection.info().id(), afterT + 1, Long.MAX_VALUE));
@@ -125,7 +131,7 @@ final class LogSubscription implements Subscription {
     delivery = begun;
     try {
       if (!closed) {
-        listener.accept(next);
+        host.callApplication(() -> listener.accept(next));
         deliveredT = next.t();
       }
     } finally {

@@ -22,6 +22,7 @@ import dev.varve.feed.Follower;
 import dev.varve.feed.Following;
 import dev.varve.index.root.StoredDatabase;
 import dev.varve.index.run.format.Compression;
+import dev.varve.model.ConflictException;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
@@ -46,6 +47,7 @@ import dev.varve.runtime.Role;
 import dev.varve.storage.access.AccessList;
 import dev.varve.storage.tail.TailClient;
 import dev.varve.storage.tail.TailProtocol.Glanced;
+import dev.varve.tx.protocol.TxProtocol;
 import dev.varve.tx.rules.TxRules;
 import java.time.Duration;
 import java.util.List;
@@ -73,6 +75,9 @@ public final class Peer implements Connection {
 
   /** How long a write waits to learn whether its reply should tell of a policy. */
   private static final Duration POLICY_PATIENCE = Duration.ofSeconds(1);
+
+  /** How long the answer to an inquiry waits for the age of its refusal. */
+  private static final Duration AGE_PATIENCE = Duration.ofSeconds(1);
 
   /** How long a call that names an unknown database waits to hear of a recovery. */
   private static final Duration RECOVERY_PATIENCE = Duration.ofSeconds(2);
@@ -164,7 +169,20 @@ public final class Peer implements Connection {
 
   /** As {@link #start(Host, Cluster, PeerConfig)}, with something more to do when it closes. */
   public static Peer start(Host host, Cluster cluster, PeerConfig config, Runnable onClose) {
-    Peer peer = new Peer(host, cluster, config, onClose);
+    return started(new Peer(host, cluster, config, onClose));
+  }
+
+  /** As {@link #start}, but the time limit also ends a try that is under way. */
+  static Peer connect(Host host, Cluster cluster, PeerConfig config) {
+    Supplier<VarveException> late =
+        () -> new VarveException(ErrorCode.UNAVAILABLE, "no node answered in time");
+    return started(
+        host.limited(
+            config.connectTimeout(), late, () -> new Peer(host, cluster, config, host::close)));
+  }
+
+  private static Peer started(Peer peer) {
+    Host host = peer.host;
     host.metrics()
         .gauge(
             "t",
@@ -243,6 +261,19 @@ public final class Peer implements Connection {
       return writer.transactAndWait(sender, checked, Basis.DEFAULT_TIMEOUT);
     } finally {
       ended.run();
+    }
+  }
+
+  /** Returns null if the writer does not say in time, as one of 0.7.0 never does. Blocks. */
+  ConflictException.@Nullable Age age(TxProtocol.Refused refused, long waitedMicros) {
+    try {
+      ConflictException.Age age = host.await(writer.age(refused, AGE_PATIENCE));
+      Long most = age.maxMicros();
+      return new ConflictException.Age(
+          age.minMicros(), most == null ? null : Math.max(0, most - waitedMicros));
+    } catch (VarveException e) {
+      LOG.debug("Cannot date a refusal: {}", e.getMessage());
+      return null;
     }
   }
 
@@ -436,6 +467,11 @@ public final class Peer implements Connection {
         wasClosedByRecovery() ? RECOVERED : freshness.staleBecause());
   }
 
+  /** Tells what {@link #status} would, quickly enough to be asked for every reply. */
+  public boolean isStale() {
+    return freshness.isStale();
+  }
+
   @Override
   public void close() {
     if (closed.compareAndSet(false, true)) {
@@ -489,22 +525,28 @@ public final class Peer implements Connection {
 
   private <T> T open(Supplier<T> attempt, Duration timeout) {
     long startNs = host.nowNs();
-    while (true) {
+    for (VarveException last = null; ; ) {
       try {
         return attempt.get();
       } catch (VarveException e) {
         if (host.network().era().hasPassed()) {
           throw new VarveException(ErrorCode.UNAVAILABLE, "there has been a recovery", e);
         }
-        if (Duration.ofNanos(host.nowNs() - startNs).compareTo(timeout) > 0) {
+        // A try that the deadline has ended says less than the one before.
+        last = host.timeLeftNs() <= 0 && last != null ? last : e;
+        Duration pause = CONNECT_RETRY.plusMillis(host.random().nextLong(CONNECT_RETRY.toMillis()));
+        if (host.timeLeftNs() < 2 * pause.toNanos()
+            || Duration.ofNanos(host.nowNs() - startNs).compareTo(timeout) > 0) {
           throw new VarveException(
               ErrorCode.UNAVAILABLE,
-              "could not open the database within " + timeout.toSeconds() + " s: " + e.getMessage(),
-              e);
+              "could not open the database within "
+                  + timeout.toSeconds()
+                  + " s: "
+                  + last.getMessage(),
+              last);
         }
         LOG.debug("Cannot open the database yet: {}", e.getMessage());
-        host.await(
-            host.delay(CONNECT_RETRY.plusMillis(host.random().nextLong(CONNECT_RETRY.toMillis()))));
+        host.await(host.delay(pause));
       }
     }
   }

@@ -68,7 +68,7 @@ public final class Varve {
     Host host = SystemHost.start(own.holder().name(), cluster, null, null, own, revoked, era);
     try {
       AccessWatch access = AccessWatch.start(host, cluster, revoked);
-      Peer peer = Peer.start(host, cluster, config, host::close);
+      Peer peer = Peer.connect(host, cluster, config);
       access.passAnswersTo(peer.freshness::overhear);
       if (era.hasPassed()) {
         // It opened through a relay that had not heard yet, and then heard from the log.

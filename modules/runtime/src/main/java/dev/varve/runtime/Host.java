@@ -70,6 +70,11 @@ public interface Host extends AutoCloseable {
   /** Runs a long computation that may block, on a thread that the system can preempt. */
   <T> CompletableFuture<T> spawnHeavy(String name, Callable<T> task);
 
+  /** Runs an application's code in a task. Its calls fail as they do on a thread of its own. */
+  default void callApplication(Runnable code) {
+    code.run();
+  }
+
   /**
    * Asks that this platform thread, whose tasks are brief, need not wait for a core as it wakes.
    */

@@ -3,6 +3,7 @@ package dev.varve.server;
 import dev.varve.api.Connection;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.peer.Peer;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Metrics;
@@ -217,6 +218,9 @@ public final class Server implements AutoCloseable {
 
   /** Starts answering the database's calls. The connection stays the caller's to close. */
   public void serve(Connection peer) {
+    if (peer instanceof Peer own) {
+      calls.isStale = own::isStale;
+    }
     startup.finish(peer);
   }
 

@@ -10,9 +10,13 @@ import dev.varve.index.refusal.RefusalRefs;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.model.Viewer;
+import dev.varve.model.text.Edn;
+import dev.varve.runtime.Rpc;
+import dev.varve.tx.protocol.EncodedRequest;
 import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
 import java.util.List;
@@ -101,6 +105,65 @@ class FinalRefusalTest {
     assertThat(rig.b.relay("k", SWAP, 5)).isEqualTo("refused-before");
     assertThat(rig.b.relay("k", SWAP, 6)).isEqualTo("t=4");
     assertThat(rig.b.relay("k", SWAP, 0)).isEqualTo("t=4");
+  }
+
+  /** The earlier refusal is in memory, and in a table. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 9000})
+  void aCallsConflictEndsTheAttemptThatIsOnItsWay(int laterRefusals) {
+    refuseOthers(laterRefusals);
+    rig.run(5000);
+    for (long held = 1; held <= 3; held++) {
+      assertThat(rig.outcome(rig.a.offer("k", SWAP, Duration.ZERO))).isEqualTo("cas");
+      assertThat(rig.a.relay("k", UNDO, held)).isEqualTo("refused-before");
+    }
+    rig.a.host.kill();
+    rig.failOver();
+    assertThat(rig.b.relay("k", UNDO, 3)).isEqualTo("refused-before");
+    assertThat(rig.b.relay("k", UNDO, 4)).isEqualTo("t=3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 9000})
+  void soDoesAnImports(int laterRefusals) {
+    refuseOthers(laterRefusals);
+    rig.run(5000);
+    TxRequest swap = TxRequest.of((List<?>) Edn.parse("[" + SWAP + "]")).withKey("k");
+    TxProtocol.Load load = new TxProtocol.Load("load", 1, 0, List.of(EncodedRequest.of(swap)));
+    assertThat(rig.world.await(ask(rig.a, TxProtocol.LOAD, load)).refusal().code())
+        .isEqualTo(ErrorCode.CONFLICT);
+    assertThat(rig.a.relay("k", UNDO, 1)).isEqualTo("refused-before");
+    assertThat(rig.a.relay("k", UNDO, 2)).isEqualTo("t=3");
+  }
+
+  @Test
+  void aRefusalIsNeverDatedEarlierOrLaterThanItCame() {
+    long refusedByNs = rig.peer.nowNs();
+    rig.run(3000);
+    assertThat(rig.a.relay("k", SWAP, 0)).isEqualTo("refused-before");
+    long askedNs = rig.peer.nowNs();
+    ConflictException.Age age = age(rig.a, 0);
+    assertThat(age.minMicros()).isBetween(3_000_000L, (rig.peer.nowNs() - begunNs) / 1000);
+    assertThat(age.maxMicros()).isBetween((askedNs - refusedByNs) / 1000, 3_100_000L);
+
+    assertThat(rig.a.relay("k", SWAP, 1)).isEqualTo("cas");
+    assertThat(age(rig.a, 0).minMicros()).isLessThan(100_000);
+    assertThat(age(rig.a, 0).maxMicros()).isNull();
+
+    long killedNs = rig.peer.nowNs();
+    rig.a.host.kill();
+    rig.failOver();
+    assertThat(age(rig.b, 1).minMicros()).isBetween(0L, (rig.peer.nowNs() - killedNs) / 1000);
+    assertThat(age(rig.b, 1).maxMicros()).isNull();
+  }
+
+  private ConflictException.Age age(Rig.Node writer, long attempt) {
+    return rig.world.await(
+        ask(writer, TxProtocol.REFUSAL_AGE, new TxProtocol.Refused("k", attempt)));
+  }
+
+  private <Q, R> CompletableFuture<R> ask(Rig.Node writer, Rpc<Q, R> rpc, Q question) {
+    return rig.peer.network().call(writer.address, rpc, question, Duration.ofMinutes(1));
   }
 
   @Test

@@ -97,7 +97,7 @@ public final class Rig {
     public final DistantLog link;
     final Transactor transactor;
     final Tokens tokens = new Tokens();
-    private final Address address;
+    final Address address;
 
     Node(String name) {
       this(name, segments, RunConfig.defaults());

@@ -114,7 +114,10 @@ public final class Client {
                   reason,
                   List.of(),
                   Client.field(error, "expected"),
-                  Client.field(error, "actual")));
+                  Client.field(error, "actual")),
+              Client.field(error, "minAgeMicros") instanceof Long least
+                  ? new ConflictException.Age(least, (Long) Client.field(error, "maxAgeMicros"))
+                  : null);
         }
       }
       for (ErrorCode code : ErrorCode.values()) {

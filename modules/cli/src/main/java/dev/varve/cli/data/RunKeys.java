@@ -41,6 +41,9 @@ final class RunKeys {
   private final ToLongFunction<Map<String, @Nullable Object>> transact;
   private final boolean onlyAsks;
 
+  /** When this run had shut out each key that it did. */
+  private final Map<String, Long> shutNs = new HashMap<>();
+
   /** Takes the call that sends a request and returns its t. A dry run only asks. */
   RunKeys(
       String name,
@@ -261,7 +264,14 @@ final class RunKeys {
         throw e;
       }
     }
-    return ask(key).t() == 0;
+    boolean isFree = ask(key).t() == 0;
+    shutNs.put(key, System.nanoTime());
+    return isFree;
+  }
+
+  /** Takes when the run began, and returns the time before which refusals do not stop an item. */
+  long beganNs(Item item, long runNs) {
+    return shutNs.getOrDefault(item.key(), runNs);
   }
 
   private Standing ask(String key) {

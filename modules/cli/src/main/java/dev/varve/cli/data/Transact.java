@@ -16,11 +16,8 @@ import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.server.format.Format;
-import dev.varve.tx.Verdicts;
 import dev.varve.tx.protocol.EncodedRequest;
-import dev.varve.tx.protocol.TxProtocol;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -29,7 +26,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -41,9 +37,6 @@ import picocli.CommandLine.Parameters;
     name = "transact",
     description = "Commit the transactions in files, in order, and print each reply.")
 public final class Transact implements Callable<Integer> {
-  /** Behind a proxy that delivers every request twice, no attempt would ever hear why. */
-  private static final int MOST_SENT_ANEW = 5;
-
   @Mixin private final CallOptions options = new CallOptions();
   @Mixin private final CsvOptions csv = new CsvOptions();
 
@@ -109,6 +102,7 @@ public final class Transact implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    long runNs = System.nanoTime();
     if (key != null && key.isBlank()) {
       throw VarveException.invalid("--key is empty");
     }
@@ -140,9 +134,14 @@ public final class Transact implements Callable<Integer> {
       Map<String, @Nullable Object> fields = item.fields();
       boolean saved = false;
       try {
-        boolean isNew = key == null && item.isKeyless();
-        LongUnaryOperator anew = refused -> keys.attemptAfter(item, refused);
-        byte[] reply = send(client, fields, options.format(), options.limit(fields), isNew, anew);
+        long beganNs = keys.beganNs(item, runNs);
+        byte[] reply =
+            Attempts.send(
+                one ->
+                    client.call("/v1/transact", one, options.format(), options.limit(one)).body(),
+                fields,
+                () -> (System.nanoTime() - beganNs) / 1000,
+                refused -> keys.attemptAfter(item, refused));
         saved = true;
         Console.print(options.format(), reply);
       } catch (VarveException e) {
@@ -260,63 +259,5 @@ public final class Transact implements Callable<Integer> {
           code == e.code() ? e.getMessage() : "no writer said what is saved under " + runKey;
       throw new VarveException(code, problem + ". This run saved nothing" + advice, e);
     }
-  }
-
-  /**
-   * Whoever runs this command again means a request that was refused to be sent anew. A refusal
-   * settles only the attempts up to its own, so it is reported once an attempt as high as any of
-   * earlier runs has had it too. No run goes more than one above the highest that was refused, so
-   * that is such a number.
-   *
-   * <p>{@code refused-before} does not say why, and comes even to a new key if its peer lost the
-   * writer's reply and asked again. So that too is answered by sending anew.
-   *
-   * @param isNew whether no earlier run can have had the key
-   * @param anew gives the attempt after the highest that was refused
-   */
-  public static byte[] send(
-      Client client,
-      Map<String, @Nullable Object> fields,
-      Format format,
-      Duration limit,
-      boolean isNew,
-      LongUnaryOperator anew) {
-    try {
-      return client.call("/v1/transact", fields, format, limit).body();
-    } catch (VarveException e) {
-      if (!Verdicts.isVerdict(e) || (isNew && !isRefusedBefore(e))) {
-        throw e;
-      }
-      return sendAnew(client, fields, format, limit, anew, e);
-    }
-  }
-
-  private static byte[] sendAnew(
-      Client client,
-      Map<String, @Nullable Object> fields,
-      Format format,
-      Duration limit,
-      LongUnaryOperator anew,
-      VarveException first) {
-    fields.put("attempt", TxProtocol.Relayed.INQUIRY);
-    for (int sentAnew = 0; ; sentAnew++) {
-      try {
-        return client.call("/v1/transact", fields, format, limit).body();
-      } catch (ConflictException e) {
-        if (!isRefusedBefore(e) || sentAnew == MOST_SENT_ANEW) {
-          throw e;
-        }
-        fields.put(
-            "attempt", anew.applyAsLong(Long.parseLong(String.valueOf(e.detail().actual()))));
-      } catch (VarveException e) {
-        // If the peer has turned the inquiry away, the first reply says why.
-        throw sentAnew == 0 && Verdicts.isVerdict(e) ? first : e;
-      }
-    }
-  }
-
-  private static boolean isRefusedBefore(VarveException e) {
-    return e instanceof ConflictException conflict
-        && conflict.detail().reason() == ConflictException.Reason.REFUSED_BEFORE;
   }
 }

@@ -85,7 +85,8 @@ public final class ImportQueue implements ImportWriter {
       boolean hasPlaceKeys) {
     this.host = host;
     this.check = check;
-    Importer importer = new Importer(host, cluster, name, listener.andThen(this::advance));
+    Consumer<Import.Progress> told = saved -> host.callApplication(() -> listener.accept(saved));
+    Importer importer = new Importer(host, cluster, name, told.andThen(this::advance));
     ImportEncoder encoder = new ImportEncoder(host, name, 0, this::poll);
     Supplier<ImportEncoder.@Nullable Entry> source =
         hasPlaceKeys

@@ -57,6 +57,7 @@ import org.slf4j.LoggerFactory;
 public final class SystemHost implements TransportHost {
   private static final Logger LOG = LoggerFactory.getLogger(SystemHost.class);
   private static final ThreadScoped<SystemHost> OWNER = new ThreadScoped<>();
+  private static final ThreadScoped<Unit> IN_APPLICATION = new ThreadScoped<>();
   private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(5);
 
   /** Unwinds a task of a closed host, past the handlers that would retry. */
@@ -301,6 +302,11 @@ public final class SystemHost implements TransportHost {
         });
   }
 
+  @Override
+  public void callApplication(Runnable code) {
+    IN_APPLICATION.run(Unit.UNIT, code);
+  }
+
   /** Says how to {@link #favorThisThread favor a thread}, which Java 21 has no call for. */
   public SystemHost favoringBy(Runnable way) {
     favor = way;
@@ -345,7 +351,7 @@ public final class SystemHost implements TransportHost {
     try {
       return done.join();
     } catch (CompletionException | CancellationException e) {
-      if (closed && OWNER.isBound()) {
+      if (closed && OWNER.isBound() && !IN_APPLICATION.isBound()) {
         throw new Stopped();
       }
       throw VarveException.from(e);

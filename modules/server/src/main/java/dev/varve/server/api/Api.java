@@ -88,14 +88,21 @@ final class Api {
             .withReason(request.text("reason"));
     // Asked first, since nothing may fail once the transaction is saved.
     boolean hasPolicy = peer.hasPolicy();
+    long attempt =
+        request.number("attempt", TxProtocol.Relayed.INQUIRY, TxProtocol.Relayed.HIGHEST, 0);
     TxResult saved;
     try {
-      saved = commit(peer, transaction, request);
+      saved = commit(peer, transaction, attempt, request);
     } catch (CompletionException e) {
-      throw request.flag("longsAsStrings")
-              && VarveException.from(e) instanceof ConflictException conflict
-          ? Longs.inConflict(conflict)
-          : e;
+      if (!(VarveException.from(e) instanceof ConflictException conflict)) {
+        throw e;
+      }
+      String key = transaction.key();
+      ConflictException told =
+          attempt == TxProtocol.Relayed.INQUIRY && key != null
+              ? peer.dated(conflict, key, request.elapsedMicros())
+              : conflict;
+      throw request.flag("longsAsStrings") ? Longs.inConflict(told) : told;
     }
     try {
       return reply(request, saved.t())
@@ -111,11 +118,10 @@ final class Api {
     }
   }
 
-  private static TxResult commit(Connection connection, TxRequest transaction, Request request) {
+  private static TxResult commit(
+      Connection connection, TxRequest transaction, long attempt, Request request) {
     Caller client = request.client();
     UUID database = request.database();
-    long attempt =
-        request.number("attempt", TxProtocol.Relayed.INQUIRY, TxProtocol.Relayed.HIGHEST, 0);
     // However slowly its body came, the call began before its token expired.
     Instant now = Instant.now();
     Instant expires = client.expires();

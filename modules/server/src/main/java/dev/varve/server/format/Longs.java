@@ -60,7 +60,8 @@ public final class Longs {
     return new ConflictException(
         conflict.getMessage(),
         new ConflictException.Detail(
-            detail.reason(), detail.path(), ifLarge(detail.expected()), ifLarge(detail.actual())));
+            detail.reason(), detail.path(), ifLarge(detail.expected()), ifLarge(detail.actual())),
+        conflict.age());
   }
 
   private static @Nullable Object ifLarge(@Nullable Object value) {

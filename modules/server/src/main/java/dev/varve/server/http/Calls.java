@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +51,9 @@ public final class Calls {
 
   /** Set before the port closes. Each reply from then on is the last of its connection. */
   public volatile boolean stopping;
+
+  /** Tells whether this peer may lack what others have been told is saved. */
+  public volatile BooleanSupplier isStale = () -> false;
 
   public Calls(ServerConfig config, Metrics metrics) {
     this.config = config;

@@ -618,6 +618,9 @@ public final class Exchange extends ChannelInboundHandlerAdapter {
       WebConsole.HEADERS.forEach(headers::set);
     }
     response.headers().forEach(headers::set);
+    if (calls.isStale.getAsBoolean()) {
+      headers.set("Varve-Stale", "true");
+    }
     if (allow != null) {
       headers.set(HttpHeaderNames.ALLOW, allow);
     }

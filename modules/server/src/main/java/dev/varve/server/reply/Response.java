@@ -55,6 +55,10 @@ public record Response(
           .with("path", conflict.detail().path())
           .with("expected", conflict.detail().expected())
           .with("actual", conflict.detail().actual());
+      ConflictException.Age age = conflict.age();
+      if (age != null) {
+        error.with("minAgeMicros", age.minMicros()).withOptional("maxAgeMicros", age.maxMicros());
+      }
     } else if (WriteRole.isLacking(e)) {
       error.with("reason", WriteRole.REASON);
     }

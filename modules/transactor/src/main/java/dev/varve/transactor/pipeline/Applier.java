@@ -542,6 +542,10 @@ public final class Applier implements AutoCloseable {
       if (TxRules.isOverrun(e) || (attempt.plan != null && attempt.plan.wasSlow())) {
         attempt.slowVerdict = e;
       }
+      attempt.mayBeRefused = true;
+      if (guard.needsLook(attempt)) {
+        return Optional.empty();
+      }
       throw guard.refuse(attempt, e);
     }
     requireAccess(attempt);

@@ -63,6 +63,9 @@ public final class Attempt implements Applier.Work {
   /** Tells whether its import's session has ended, so that preparing it would be wasted. */
   BooleanSupplier isDropped = () -> false;
 
+  /** Whether to find out all that refusing it takes. An import's does so only once it must. */
+  boolean mayBeRefused;
+
   /** Whether its key has been refused, if that was looked up. */
   RefusalGuard.@Nullable Past past;
 

@@ -217,7 +217,11 @@ final class ImportSession {
     replies.remove(calls - REPLIES_KEPT);
     replies.put(calls++, reply);
     BooleanSupplier isStopped = () -> stopped;
-    MissedTurns.Preparer preparer = preparation::prepareAgain;
+    MissedTurns.Preparer preparer =
+        (attempt, turn) -> {
+          applier.guard().lookIfNeeded(attempt);
+          preparation.prepareAgain(attempt, turn);
+        };
     Call call = new Call(reply);
     unanswered.put(call, load.requests());
     reply.whenComplete((_, _) -> unanswered.remove(call));

@@ -16,7 +16,7 @@ public sealed interface Origin {
    */
   record Call(long after, long by, boolean shared) implements Origin {}
 
-  /** Returns the attempt at which it is refused, if it is. */
+  /** Returns its sender's count, which a call does not have. */
   default long attempt() {
     return 0;
   }

@@ -8,6 +8,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Unit;
 import dev.varve.transactor.refusals.Refusals;
 import dev.varve.tx.Verdicts;
+import dev.varve.tx.protocol.TxProtocol;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,9 @@ import java.util.concurrent.CompletableFuture;
  * Makes a refusal final: once the rules have refused a key, only an attempt that was sent anew may
  * commit. A {@link Origin.Numbered numbered} one shows that by a higher number than any that was
  * refused, and a {@link Origin.Call call} by having begun after the last refusal.
+ *
+ * <p>A sender goes one above the highest attempt that it knows to be refused. So a call's refusal
+ * takes that number, which ends every attempt that is on its way.
  *
  * <p>Only the serial stage calls {@link #refuse} and {@link #requireSentAnew}. The rest is
  * thread-safe.
@@ -41,7 +45,7 @@ public final class RefusalGuard {
     String key = attempt.request.key();
     if (key == null
         || (attempt.origin instanceof Origin.Call call
-            && (!call.shared() || call.after() > tickets.horizon()))) {
+            && (!call.shared() || isJudgedByDate(attempt, tickets.horizon())))) {
       return true;
     }
     long moment = tickets.now();
@@ -59,8 +63,15 @@ public final class RefusalGuard {
       return true;
     }
     long refused = lastRefusal(key);
-    return (attempt.origin instanceof Origin.Call call && call.after() > refused)
+    return isJudgedByDate(attempt, refused)
         || (attempt.past != null && attempt.past.moment >= refused);
+  }
+
+  /** A call that began after a moment needs its key's attempts only if it is to add one. */
+  private static boolean isJudgedByDate(Attempt attempt, long moment) {
+    return attempt.origin instanceof Origin.Call call
+        && call.after() > moment
+        && !(call.shared() && attempt.mayBeRefused);
   }
 
   /** Tells whether judging an attempt would take a look in storage, which must come first. */
@@ -75,11 +86,22 @@ public final class RefusalGuard {
    * refusal now, so that no function or survey runs for it. Blocks.
    */
   void refuseIfCopy(Attempt attempt) {
-    long highest = lookUp(attempt, Objects.requireNonNull(attempt.request.key())).highest;
-    if (attempt.refusal == null
-        && attempt.origin instanceof Origin.Numbered(long number)
-        && number <= highest) {
-      attempt.refusal = refusedBefore(attempt.origin, highest);
+    try {
+      long highest = lookUp(attempt, Objects.requireNonNull(attempt.request.key())).highest;
+      if (attempt.refusal == null
+          && attempt.origin instanceof Origin.Numbered(long number)
+          && number <= highest) {
+        attempt.refusal = refusedBefore(attempt.origin, highest);
+      }
+    } catch (VarveException e) {
+      Preparation.failed(attempt, e);
+    }
+  }
+
+  /** Takes the look for which the serial stage may have sent an attempt back. Blocks. */
+  void lookIfNeeded(Attempt attempt) {
+    if (needsLook(attempt)) {
+      refuseIfCopy(attempt);
     }
   }
 
@@ -92,19 +114,23 @@ public final class RefusalGuard {
     if (key == null) {
       return verdict;
     }
-    if (attempt.origin instanceof Origin.Numbered(long number)) {
-      long highest = highest(attempt, key);
-      if (number <= highest) {
+    Name name = Name.of(key);
+    if (attempt.origin instanceof Origin.Call call && !call.shared()) {
+      tickets.noteConflict(name.hash());
+      return verdict;
+    }
+    long highest = highest(attempt, key);
+    long number = Math.min(highest + 1, TxProtocol.Relayed.HIGHEST);
+    if (attempt.origin instanceof Origin.Numbered(long own)) {
+      if (own <= highest) {
         VarveException copy = refuseCopy(attempt, key, highest);
         return attempt.slowVerdict == null ? copy : verdict;
       }
+      number = own;
     }
-    Name name = Name.of(key);
-    if (!(attempt.origin instanceof Origin.Call call) || call.shared()) {
-      attempt.refusalNumber = refusals.add(RefusedKey.at(name, attempt.origin.attempt()));
-    }
+    attempt.refusalNumber = refusals.add(RefusedKey.at(name, number));
     // Only now, so that a lookup which began after this moment finds it.
-    tickets.noteRefusal(name.hash());
+    tickets.noteStored(name.hash(), number);
     return verdict;
   }
 
@@ -162,7 +188,7 @@ public final class RefusalGuard {
   private VarveException refuseCopy(Attempt attempt, String key, long highest) {
     attempt.refusalNumber = refusals.last();
     if (!attempt.origin.isInquiry()) {
-      tickets.noteRefusal(Name.hashOf(key));
+      tickets.noteConflict(Name.hashOf(key));
     }
     return refusedBefore(attempt.origin, highest);
   }

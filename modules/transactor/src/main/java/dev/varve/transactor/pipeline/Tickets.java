@@ -1,5 +1,7 @@
 package dev.varve.transactor.pipeline;
 
+import dev.varve.index.refusal.RefusedKey;
+import dev.varve.model.ConflictException;
 import dev.varve.tx.protocol.TxProtocol;
 import dev.varve.tx.protocol.TxProtocol.Ticket;
 import java.util.LinkedHashMap;
@@ -13,18 +15,27 @@ import java.util.function.LongSupplier;
  * how long its call has lasted. That puts the call's start between two moments. A call that had
  * ended before a refusal can show no ticket from after it, whatever any clock says.
  *
- * <p>Moments are nanoseconds from the start of the term, and each is used once. Only the serial
- * stage calls {@link #noteRefusal} and {@link #lastRefusal}. The rest is thread-safe.
+ * <p>Moments are nanoseconds from the start of the term, and each is used once. Thread-safe.
  */
 public final class Tickets {
+  /**
+   * The last refusals of a key.
+   *
+   * @param moment that of the last, which may have been of a copy
+   * @param stored one by which the last that raised its attempt had come
+   * @param attempt that one's, if {@code stored} is its very moment
+   */
+  private record Noted(long moment, long stored, long attempt) {}
+
   private static final int MOST_REFUSALS = 1 << 16;
 
   private final long epoch;
   private final LongSupplier clockNs;
   private final long startNs;
   private final AtomicLong lastMoment = new AtomicLong();
-  private final LinkedHashMap<Long, Long> refusals = new LinkedHashMap<>();
+  private final LinkedHashMap<Long, Noted> refusals = new LinkedHashMap<>();
   private volatile long horizon;
+  private volatile boolean hasRefused;
 
   public Tickets(long epoch, LongSupplier clockNs) {
     this.epoch = epoch;
@@ -63,19 +74,47 @@ public final class Tickets {
   }
 
   boolean hasRefused() {
-    return !refusals.isEmpty();
+    return hasRefused;
   }
 
-  void noteRefusal(long hash) {
-    refusals.putLast(hash, nextMoment());
-    if (refusals.size() > MOST_REFUSALS) {
-      horizon = refusals.pollFirstEntry().getValue();
-    }
+  /** Notes a refusal that has raised its key's highest attempt to this one. */
+  synchronized void noteStored(long hash, long attempt) {
+    hasRefused = true;
+    long moment = nextMoment();
+    note(hash, new Noted(moment, moment, attempt));
+  }
+
+  /** Notes a refusal that stores nothing. */
+  synchronized void noteConflict(long hash) {
+    hasRefused = true;
+    Noted last = last(hash);
+    note(hash, new Noted(nextMoment(), last.stored, last.attempt));
   }
 
   /** Returns a moment after which a key has had no refusal. */
-  long lastRefusal(long hash) {
-    return refusals.getOrDefault(hash, horizon);
+  synchronized long lastRefusal(long hash) {
+    return last(hash).moment;
+  }
+
+  /** Dates the last stored refusal of a key, for a question that came at some time of the clock. */
+  synchronized ConflictException.Age age(TxProtocol.Refused refused, long askedNs) {
+    Noted last = last(RefusedKey.Name.hashOf(refused.key()));
+    long storedNs = startNs + last.stored;
+    return new ConflictException.Age(
+        (clockNs.getAsLong() - storedNs) / 1000,
+        last.attempt == refused.attempt() ? (askedNs - storedNs) / 1000 + 1 : null);
+  }
+
+  private Noted last(long hash) {
+    Noted last = refusals.get(hash);
+    return last != null ? last : new Noted(horizon, horizon, RefusedKey.NEVER);
+  }
+
+  private void note(long hash, Noted noted) {
+    refusals.putLast(hash, noted);
+    if (refusals.size() > MOST_REFUSALS) {
+      horizon = refusals.pollFirstEntry().getValue().moment;
+    }
   }
 
   private long nextMoment() {

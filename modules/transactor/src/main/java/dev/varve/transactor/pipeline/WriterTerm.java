@@ -1,6 +1,7 @@
 package dev.varve.transactor.pipeline;
 
 import dev.varve.db.LiveDb;
+import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
@@ -194,6 +195,11 @@ public final class WriterTerm {
     return sync().thenApply(_ -> tickets.issue());
   }
 
+  public CompletableFuture<ConflictException.Age> age(TxProtocol.Refused refused) {
+    long askedNs = host.nowNs();
+    return sync().thenApply(_ -> tickets.age(refused, askedNs));
+  }
+
   private Attempt admit(
       EncodedRequest request,
       Author author,
@@ -219,6 +225,7 @@ public final class WriterTerm {
               throw Retries.unknown("the transactor is too busy to look for an earlier attempt");
         };
     attempt.sending = sending;
+    attempt.mayBeRefused = true;
     long leftNs = sending.leftNs();
     if (leftNs > 0) {
       attempt.refuseByNs = OptionalLong.of(arrivedNs + leftNs - Math.min(REPLY_NS, leftNs / 5));
@@ -462,9 +469,7 @@ public final class WriterTerm {
       attempt.refusal = attempt.slowVerdict;
       host.await(checkAdmin(attempt));
     }
-    if (guard.needsLook(attempt)) {
-      lookUpRefusals(attempt);
-    }
+    guard.lookIfNeeded(attempt);
     preparation.prepareAgain(attempt, turn);
   }
 
@@ -508,19 +513,11 @@ public final class WriterTerm {
           attempt,
           () -> {
             if (!isKnown && attempt.refusal == null) {
-              lookUpRefusals(attempt);
+              guard.refuseIfCopy(attempt);
             }
             preparation.fetch(List.of(attempt));
             rehearse(attempt);
           });
-    }
-  }
-
-  private void lookUpRefusals(Attempt attempt) {
-    try {
-      guard.refuseIfCopy(attempt);
-    } catch (VarveException e) {
-      Preparation.failed(attempt, e);
     }
   }
 

@@ -121,6 +121,9 @@ public final class TxProtocol {
     }
   }
 
+  /** Names a key's refusal by the attempt that an inquiry gave as the highest. */
+  public record Refused(String key, long attempt) {}
+
   /**
    * The reply to an {@link Offer}. With neither a result nor a refusal, the offer's ticket was too
    * old: nothing was done, and it may be made again with this one.
@@ -249,6 +252,10 @@ public final class TxProtocol {
   /** Returns a ticket, once the transactor has made sure that it still writes. */
   public static final Rpc<Unit, Ticket> TICKET =
       Rpc.restricted("tx.ticket", Unit.class, Ticket.class, Role.PEER);
+
+  /** Dates a key's last refusal, once the transactor has made sure that it still writes. */
+  public static final Rpc<Refused, ConflictException.Age> REFUSAL_AGE =
+      Rpc.restricted("tx.refusalAge", Refused.class, ConflictException.Age.class, Role.PEER);
 
   /** Returns a committed position that covers everything acknowledged before the call. */
   public static final Rpc<Unit, Position> SYNC = Rpc.open("tx.sync", Unit.class, Position.class);
