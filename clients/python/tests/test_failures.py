@@ -3,11 +3,13 @@
 import itertools
 import os
 import signal
+import socket
 import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
+from http.client import HTTPConnection
 from pathlib import Path
 from types import FrameType
 from typing import Any
@@ -79,6 +81,36 @@ def test_a_frozen_peer_is_left(cluster: Cluster, claim: Entity) -> None:
             os.kill(peer["pid"], signal.SIGCONT)
     changes = cluster.connect().db(sync=True).history(claim, "claim/reserve")
     assert [change.v for change in changes if change.added] == [100, 0, 1]
+
+
+@pytest.mark.parametrize("streams", [False, True])
+def test_a_stale_peer_is_left_if_another_is_sound(cluster: Cluster, proxy: Proxy, claim: Entity, streams: bool) -> None:
+    def read(connection: varve.Connection) -> object:
+        return list(connection.stream("[:find ?x :in ?x]", 1)) if streams else connection.db().bookmark.database
+
+    def mark(deliver: Deliver) -> bytes:
+        return deliver().replace(b"\r\n", b"\r\nVarve-Stale: true\r\n", 1)
+
+    proxy.faults += [mark] * 100
+    assert read(cluster.connect([proxy.url] * 2)) == read(cluster.connect())
+    proxy.requests = 0
+    while not proxy.requests:  # A connection picks its first peer by chance.
+        connection = cluster.connect([proxy.url, cluster.urls[1]])
+        read(connection)
+    before = proxy.requests
+    read(connection)
+    assert proxy.requests == before
+
+
+def test_a_call_does_not_try_every_socket_that_a_firewall_has_forgotten(cluster: Cluster) -> None:
+    connection = cluster.connect(cluster.urls[0], timeout=2, retry_for=0.1)
+    connection.db(sync=True)
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        for _ in range(8):
+            forgotten = HTTPConnection(*silent.getsockname())
+            forgotten.connect()
+            connection._session.peers.current._idle[os.getpid()].append(forgotten)
+        connection.db()
 
 
 def test_a_call_that_outlasts_retry_for_tries_every_peer(cluster: Cluster, proxy: Proxy) -> None:

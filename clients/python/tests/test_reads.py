@@ -1,6 +1,7 @@
 """Bases, pages, streams and the ways to reach a peer."""
 
 import multiprocessing
+from collections.abc import Callable, Iterator
 from decimal import Decimal
 from pathlib import Path
 
@@ -19,6 +20,37 @@ NUMBERS = "[:find [?n ...] :in $ ?e :where [?e :sample/numbers ?n]]"
 def sample(connection: Connection) -> int:
     connection.transact([attribute("sample/numbers", "long", cardinality="many")])
     return connection.transact([{"db/id": "e", "sample/numbers": range(ROWS)}], timeout=60).tempids["e"]
+
+
+@pytest.mark.parametrize("read", ["stream", "datoms", "history", "log"])
+def test_rows_go_on_after_an_error(
+    cluster: Cluster, connection: Connection, proxy: Proxy, sample: int, read: str
+) -> None:
+    start = connection.db().bookmark.t
+    connection.transact([{"db/id": sample, "sample/numbers": range(ROWS, 3 * ROWS)}], timeout=60)
+    bookmark = connection.transact([]).bookmark
+
+    def rows(db: varve.Database) -> Iterator[object]:
+        reads: dict[str, Callable[[], Iterator[object]]] = {
+            "stream": lambda: db.stream(NUMBERS, sample),
+            "datoms": lambda: db.datoms("eavt", sample),
+            "history": lambda: db.history(sample),
+            "log": lambda: db.log(start),
+        }
+        return reads[read]()
+
+    failing = rows(cluster.connect(proxy.url, retry_for=0, timeout=60).as_of(bookmark))
+    proxy.faults += [cut_at(0.5 if read in ("stream", "datoms") else 1), cut_at(0), cut_at(0)]
+    given, errors = list[object](), 0
+    while True:
+        try:
+            given.append(next(failing))
+        except varve.UnavailableError:
+            errors += 1
+        except StopIteration:
+            break
+    assert errors >= 2
+    assert given == list(rows(cluster.connect(timeout=60).as_of(bookmark)))
 
 
 def test_a_value_never_moves(connection: Connection, claim: Entity) -> None:

@@ -58,6 +58,11 @@ def test_round_trip(connection: Connection, kind: str, value: object) -> None:
     assert entity in connection.query(f"[:find [?e ...] :in $ ?v :where [?e :{name} ?v]]", value)
 
 
+@pytest.mark.parametrize(("kind", "text"), [("date", "0000-12-31"), ("instant", "0000-12-31T23:00:00.000Z")])
+def test_the_year_zero_stops_no_read(connection: Connection, kind: str, text: str) -> None:
+    test_round_trip(connection, kind, varve.YearZero(text))
+
+
 def test_a_keyword_names_an_entity(connection: Connection) -> None:
     class Region(Enum):
         NE = Keyword("region/ne")

@@ -1,5 +1,6 @@
 """A write is saved once or not at all, and the caller is told which."""
 
+import time
 from decimal import Decimal
 
 import pytest
@@ -78,16 +79,63 @@ def test_an_unsettled_write_gives_its_key(cluster: Cluster, proxy: Proxy, claim:
     assert notes(connection, claim) == 1
 
 
-def test_an_outage_after_a_lost_reply_settles_nothing(cluster: Cluster, proxy: Proxy, claim: Entity) -> None:
+@pytest.mark.parametrize("proxy_resends", [False, True])
+def test_an_outage_after_a_lost_reply_settles_nothing(
+    cluster: Cluster, connection: Connection, proxy: Proxy, claim: Entity, proxy_resends: bool
+) -> None:
     def refuse(_: Deliver) -> bytes:
         return b'HTTP/1.0 503 No\r\n\r\n{"error": {"code": "unavailable", "message": "no writer"}}'
 
-    connection = cluster.connect(proxy.url, retry_for=1)
-    proxy.faults += [lose_reply, *[refuse] * 100]
-    with pytest.raises(varve.UnknownOutcomeError):
-        connection.transact(note(claim))
-    with pytest.raises(varve.UnavailableError):
-        connection.transact(note(claim))
+    def save_and_refuse(deliver: Deliver) -> bytes:
+        deliver()
+        return refuse(deliver)
+
+    proxy.faults += [save_and_refuse if proxy_resends else lose_reply, *[refuse] * 100]
+    with pytest.raises(varve.UnknownOutcomeError) as caught:
+        cluster.connect(proxy.url, retry_for=0.2).transact(note(claim))
+    connection.transact(note(claim), key=caught.value.key)
+    assert notes(connection, claim) == 1
+
+
+def test_every_failure_of_a_write_has_its_key(cluster: Cluster, connection: Connection, claim: Entity) -> None:
+    for failing, data in [(connection, swap(claim, "5.00", "6.00")), (cluster.connect(token=str), note(claim))]:
+        with pytest.raises(varve.VarveError) as caught:
+            failing.transact(data)
+        assert caught.value.key
+        assert connection.transact([], key=caught.value.key).key == caught.value.key
+
+
+@pytest.mark.parametrize(("earlier_refusals", "held_step"), [(0, 0), (2, 0), (2, 1), (2, 2)])
+@pytest.mark.parametrize("reply_is_held", [False, True])
+def test_a_call_that_is_held_up_ends_at_another_calls_conflict(
+    cluster: Cluster,
+    connection: Connection,
+    proxy: Proxy,
+    claim: Entity,
+    earlier_refusals: int,
+    held_step: int,
+    reply_is_held: bool,
+) -> None:
+    key, payment = f"pay {claim}", swap(claim, "5.00", "6.00")
+
+    def refuse() -> None:
+        with pytest.raises(varve.ConflictError):
+            connection.transact(payment, key=key)
+
+    def overtake(deliver: Deliver) -> bytes:
+        reply = deliver() if reply_is_held else None
+        refuse()
+        connection.transact(swap(claim, "100.00", "5.00"))
+        return reply or deliver()
+
+    for _ in range(earlier_refusals):
+        refuse()
+    time.sleep(0.5)
+    proxy.faults += [*[lambda deliver: deliver()] * held_step, overtake]
+    with pytest.raises((varve.ConflictError, varve.UnavailableError)):
+        cluster.connect(proxy.url, timeout=60).transact(payment, key=key)
+    assert connection.db(sync=True).pull(["claim/reserve"], claim) == {"claim/reserve": Decimal("5.00")}
+    connection.transact(payment, key=key)
 
 
 def test_a_token_refused_after_a_lost_reply_settles_nothing(cluster: Cluster, proxy: Proxy, claim: Entity) -> None:

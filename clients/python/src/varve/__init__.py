@@ -15,7 +15,7 @@ from varve._errors import (
 )
 from varve._reads import Reads
 from varve._results import Attribute, Change, Diff, Fact, History, Page, Transaction, TxResult
-from varve._values import Bookmark, Entity, Keyword, Moment, Symbol, Uri
+from varve._values import Bookmark, Entity, Keyword, Moment, Symbol, Uri, YearZero
 
 __all__ = [
     "Attribute",
@@ -44,5 +44,6 @@ __all__ = [
     "UnknownOutcomeError",
     "Uri",
     "VarveError",
+    "YearZero",
     "connect",
 ]

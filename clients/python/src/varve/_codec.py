@@ -13,7 +13,7 @@ from typing import Any, SupportsIndex
 from uuid import UUID
 
 from varve._errors import InvalidError
-from varve._values import Bookmark, Keyword, Symbol, Uri
+from varve._values import Bookmark, Keyword, Symbol, Uri, YearZero
 
 MEDIA_TYPE = "application/vnd.varve.typed+json"
 
@@ -39,6 +39,8 @@ def _untag(fields: dict[str, Any]) -> object:
                 try:
                     return _READERS[tag](fields[tag])
                 except ValueError as error:
+                    if tag in ("#date", "#instant") and fields[tag].startswith("0000-"):
+                        return YearZero(fields[tag])
                     raise InvalidError(f"Python cannot hold the {tag[1:]} {fields[tag]}: {error}") from None
     return fields
 
@@ -88,6 +90,8 @@ def tag(value: object, bookmarks: list[Bookmark]) -> Any:
             return {"#symbol": value}
         case Uri():
             return {"#uri": value}
+        case YearZero():
+            return {"#instant" if "T" in value else "#date": value}
         case str() | float():
             return value
         case Set():

@@ -1,5 +1,6 @@
 """The way in."""
 
+import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from datetime import datetime
 from os import PathLike
@@ -7,6 +8,7 @@ from typing import Self
 from uuid import UUID, uuid4
 
 from varve._database import Database
+from varve._errors import VarveError
 from varve._failover import Peers
 from varve._peer import Peer
 from varve._reads import Reads
@@ -32,10 +34,15 @@ class Connection(Reads):
         """Saves a list of operations, at most once. Give a key to make that hold across calls and processes too."""
         if isinstance(data, str | Mapping):
             raise TypeError(f"a transaction is a list of operations, not a {type(data).__name__}")
+        began = time.monotonic()
         used = str(uuid4()) if key is None else key
         fields = {"data": data, "key": used, "user": user, "reason": reason}
-        request = self._session.prepare("/v1/transact", fields, timeout)
-        return Write(self._session, request, key_is_new=key is None).run()
+        try:
+            request = self._session.prepare("/v1/transact", fields, timeout)
+            return Write(self._session, request, began, key_is_new=key is None).run()
+        except VarveError as error:
+            error.key = used
+            raise
 
     def db(self, *, at_least: Bookmark | None = None, sync: bool = False) -> Database:
         """Returns the database as it is now. With `sync` it includes every write that anyone has been told is saved."""

@@ -1,13 +1,15 @@
 """Failures. Their codes are those of docs/reference/http.md."""
 
+import math
 from collections.abc import Mapping
 from typing import Any
 
 
 class VarveError(Exception):
-    """Any failure of a call. Unless it is an `UnknownOutcomeError`, the call saved nothing."""
+    """Any failure of a call. That of a write has its `key`, with which it can be sent again without saving twice."""
 
     code: str = "internal"
+    key: str | None = None
 
 
 class InvalidError(VarveError):
@@ -36,6 +38,7 @@ class ConflictError(VarveError):
     path: list[str | int]
     expected: Any
     actual: Any
+    _age_micros: tuple[float, float]
 
 
 class LostHistoryError(VarveError):
@@ -54,6 +57,10 @@ class UnavailableError(VarveError):
     """No peer could answer in time. The code is `unavailable`, `overloaded`, `not-ready` or `timeout`."""
 
     code = "unavailable"
+
+
+class NotSentError(UnavailableError):
+    """The request never left this process."""
 
 
 class UnknownOutcomeError(VarveError):
@@ -76,4 +83,5 @@ def from_reply(fields: Mapping[str, Any]) -> VarveError:
     if isinstance(error, ConflictError):
         error.reason, error.path = fields["reason"], fields["path"]
         error.expected, error.actual = fields["expected"], fields["actual"]
+        error._age_micros = fields.get("minAgeMicros", 0), fields.get("maxAgeMicros", math.inf)
     return error

@@ -8,6 +8,7 @@ from varve._peer import Peer, UntrustedError
 
 _FIRST_PAUSE_SECONDS = 0.05
 _LONGEST_PAUSE_SECONDS = 1.0
+_SEARCH_REST = 10
 
 
 class Peers:
@@ -19,6 +20,18 @@ class Peers:
         # Each client has an order of its own, so the clients of a failed peer spread over the rest.
         self.all = SystemRandom().sample(peers, len(peers))
         self.current = self.all[0]
+        self._next_search = 0.0
+
+    def find_sound(self, stale: Peer) -> Peer | None:
+        """Moves to a peer that is up to date. All may be stale, so this takes a small share of the time at most."""
+        began = time.monotonic()
+        if began < self._next_search:
+            return None
+        sound = next((peer for peer in self.all if peer is not stale and peer.is_sound()), None)
+        ended = time.monotonic()
+        self._next_search = ended + max(_LONGEST_PAUSE_SECONDS, _SEARCH_REST * (ended - began))
+        self.current = sound or self.current
+        return sound
 
     def leave(self, failed: Peer) -> Peer:
         following = self.all[self.all.index(failed) - 1]
@@ -40,6 +53,12 @@ class Failover:
     def forget_failures(self) -> None:
         self._pause = _FIRST_PAUSE_SECONDS
         self._failures: list[VarveError] = []
+
+    def leave_if_stale(self) -> bool:
+        """Tells whether a read of the newest basis is to be made again, on a peer that knows more."""
+        sound = self._peers.find_sound(self.peer) if self.peer.is_stale else None
+        self.peer = sound or self.peer
+        return sound is not None
 
     def after(self, error: VarveError) -> None:
         """Moves on to the next peer, or raises the error if another try is of no use."""

@@ -10,7 +10,7 @@ from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnec
 from urllib.parse import urlsplit
 
 from varve import _codec
-from varve._errors import UnauthorizedError, UnavailableError, VarveError, from_reply
+from varve._errors import NotSentError, UnauthorizedError, UnavailableError, VarveError, from_reply
 from varve._trust import Trust
 
 _CONNECT_SECONDS = 2.0
@@ -33,7 +33,7 @@ class NoReplyError(UnavailableError):
     """The request may have reached a peer, and no whole reply came."""
 
 
-class UntrustedError(UnavailableError):
+class UntrustedError(NotSentError):
     """A peer's certificate was refused. Another peer may do, but waiting does not help."""
 
 
@@ -50,6 +50,15 @@ class Peer:
         self._trust = trust if self._parts.scheme == "https" else None
         # By process, since a fork that used its parent's sockets could read its parent's replies.
         self._idle: defaultdict[int, list[HTTPConnection]] = defaultdict(list)
+        self.is_stale = False
+        """Whether its last reply said that it may lack what others have written."""
+
+    def is_sound(self) -> bool:
+        try:
+            self.call("/health", None, 0)
+        except VarveError:
+            return False
+        return not self.is_stale
 
     def call(self, path: str, body: bytes | None, timeout: float) -> bytes:
         with self.open(path, body, timeout) as response:
@@ -69,12 +78,15 @@ class Peer:
             connection.sock.settimeout(timeout + _GRACE_SECONDS)
             connection.request("GET" if body is None else "POST", self._parts.path + path, body, headers)
             with connection.getresponse() as response:
+                self.is_stale = "Varve-Stale" in response.headers
                 refusal = None if response.status == 200 else self._refusal(response)
                 if refusal is None:
                     yield response
         except BaseException as error:
             connection.close()
             if isinstance(error, OSError | HTTPException):
+                # A firewall that has forgotten this socket has forgotten the idle ones too.
+                self.close()
                 raise NoReplyError(f"no whole reply from {self._url}: {error}") from None
             raise
         self._idle[os.getpid()].append(connection)
@@ -89,7 +101,7 @@ class Peer:
         try:
             token = self._token()
         except Exception as error:
-            raise UnavailableError(f"the token function failed: {error!r}") from error
+            raise NotSentError(f"the token function failed: {error!r}") from error
         if not (isinstance(token, str) and token.isascii() and token.strip().isprintable()):
             raise UnauthorizedError("the token is not one line of ASCII text")
         return token.strip()
@@ -115,7 +127,7 @@ class Peer:
         except ssl.SSLCertVerificationError as error:
             raise UntrustedError(f"{self._url} is not trusted, so check ca_file: {error.verify_message}") from None
         except OSError as error:
-            raise UnavailableError(f"cannot connect to {self._url}: {error}") from None
+            raise NotSentError(f"cannot connect to {self._url}: {error}") from None
         return connection
 
     def _refusal(self, response: HTTPResponse) -> VarveError:

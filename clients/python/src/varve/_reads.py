@@ -1,12 +1,12 @@
 """The reads that a connection and a database value share."""
 
 from collections.abc import Generator, Iterable, Iterator, Mapping, Sequence
-from contextlib import closing
 from operator import itemgetter
 from typing import Any, Literal
 
 from varve._errors import TooLargeError
 from varve._results import Attribute, Change, Diff, Fact, History, Page, Transaction
+from varve._rows import Rows
 from varve._session import Request, Session, parse_whole
 from varve._streams import Stream
 from varve._values import Bookmark, Entity, Moment
@@ -19,6 +19,26 @@ _ATTRIBUTE = itemgetter(*Attribute._fields)
 
 def _changes(reply: Mapping[str, Any]) -> tuple[list[Change], list[int]]:
     return list(map(Change._make, map(_CHANGE, reply["result"]))), reply.get("otherHolders", [])
+
+
+def _facts(rows: list[Any]) -> list[Fact]:
+    return list(map(Fact._make, map(_FACT, rows)))
+
+
+def _transactions(request: Request, reply: Mapping[str, Any]) -> list[Transaction]:
+    database = request.bookmark(reply).database
+    return [
+        Transaction(
+            entry["t"],
+            Bookmark(database, entry["t"]),
+            entry["instant"],
+            entry["author"],
+            entry["user"],
+            entry["reason"],
+            _facts(entry["facts"]),
+        )
+        for entry in reply["result"]
+    ]
 
 
 class Reads:
@@ -83,7 +103,7 @@ class Reads:
     ) -> Generator[Any, None, None]:
         """Gives the rows of a query as they arrive, however many. `timeout` bounds the wait for each part."""
         fields = {"query": query, "args": args, "history": history or None, "since": since, "stream": True}
-        return Stream(self._session, self._prepare("/v1/query", fields, timeout)).rows()
+        return Rows(Stream(self._session, self._prepare("/v1/query", fields, timeout)).parts)
 
     def datoms(
         self,
@@ -98,8 +118,8 @@ class Reads:
         """Streams the facts of an index. With `avet` and one attribute, `start` <= value < `end`."""
         fields = {"index": index, "components": components, "start": start, "end": end}
         request = self._prepare("/v1/datoms", {**fields, "history": history or None, "since": since}, timeout)
-        with closing(Stream(self._session, request).rows()) as rows:
-            yield from map(Fact._make, map(_FACT, rows))
+        stream = Stream(self._session, request)
+        return Rows(lambda: (_facts(part) for part in stream.parts()))
 
     def history(
         self,
@@ -113,7 +133,7 @@ class Reads:
         """Gives the changes to an entity, and with `components` to its parts, oldest first. `start` is included."""
         fields = {"entity": entity, "attribute": attribute, "components": components, "from": start}
         request = self._prepare("/v1/history", {**fields, "limit": _HISTORY_PAGE}, timeout)
-        return History(map(_changes, self._pages(request, "asOf", "cursor")))
+        return History(lambda: map(_changes, self._pages(request, "asOf", "cursor")))
 
     def diff(self, entity: Entity, since: Moment, *, timeout: float | None = None) -> Diff:
         """Returns the net changes to an entity and its components after a moment."""
@@ -123,18 +143,7 @@ class Reads:
     def log(self, start: Moment | None = None, *, timeout: float | None = None) -> Iterator[Transaction]:
         """Gives the transactions from `start` to the basis, both included."""
         request = self._prepare("/v1/log", {"from": start}, timeout, "to")
-        for reply in self._pages(request, "to", "from"):
-            database = request.bookmark(reply).database
-            for entry in reply["result"]:
-                yield Transaction(
-                    entry["t"],
-                    Bookmark(database, entry["t"]),
-                    entry["instant"],
-                    entry["author"],
-                    entry["user"],
-                    entry["reason"],
-                    list(map(Fact._make, map(_FACT, entry["facts"]))),
-                )
+        return Rows(lambda: (_transactions(request, reply) for reply in self._pages(request, "to", "from")))
 
     def schema(self) -> list[Attribute]:
         """Returns every attribute, the built-in ones too."""
@@ -160,6 +169,7 @@ class Reads:
         return self._session.prepare(path, {**fields, end: self._moment}, timeout)
 
     def _pages(self, request: Request, end: str, position: str) -> Iterator[dict[str, Any]]:
+        """Keeps its place in the request, so that another can go on after a failure."""
         while True:
             try:
                 reply = self._session.read(request)

@@ -1,10 +1,11 @@
 """What calls return."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from dataclasses import dataclass
 from datetime import datetime
 from typing import Any, NamedTuple
 
+from varve._rows import Rows
 from varve._values import Bookmark, Keyword
 
 
@@ -43,32 +44,24 @@ class Change(NamedTuple):
     reason: str | None
 
 
-class History(Iterator[Change]):
+class History(Rows[Change]):
     """An entity's changes, oldest first. It fetches a page at a time, as they are needed."""
 
-    def __init__(self, pages: Iterator[tuple[list[Change], list[int]]]) -> None:
-        self._pages = pages
-        self._changes: Iterator[Change] = iter(())
+    def __init__(self, pages: Callable[[], Iterator[tuple[list[Change], list[int]]]]) -> None:
         self._other_holders: list[int] | None = None
 
-    def __next__(self) -> Change:
-        while (change := next(self._changes, None)) is None:
-            self._turn(next(self._pages))
-        return change
+        def changes() -> Generator[list[Change], None, None]:
+            for page, self._other_holders in pages():
+                yield page
+
+        super().__init__(changes)
 
     @property
     def other_holders(self) -> list[int]:
         """The other entities that have had the lookup ref's value. Their changes are not among these."""
-        if self._other_holders is None:
-            page = next(self._pages, None)
-            if page is None:
-                raise RuntimeError("this history has failed: ask for it again")
-            return self._turn(page)
+        while self._other_holders is None:
+            self._fetch()
         return self._other_holders
-
-    def _turn(self, page: tuple[list[Change], list[int]]) -> list[int]:
-        self._changes, self._other_holders = iter(page[0]), page[1]
-        return page[1]
 
 
 class Diff(list[Change]):

@@ -99,7 +99,9 @@ class Session:
         failover = self.failover()
         while True:
             try:
-                return parse(failover.peer.call(path, body, request.timeout))
+                reply = failover.peer.call(path, body, request.timeout)
+                if not (request.is_newest and failover.leave_if_stale()):
+                    return parse(reply)
             except VarveError as error:
                 failover.after(error)
 

@@ -7,11 +7,16 @@ from typing import Any
 
 from varve import _codec
 from varve._errors import ForbiddenError, VarveError, from_reply
-from varve._peer import NoReplyError, Peer
+from varve._failover import Failover
+from varve._peer import NoReplyError
 from varve._session import Request, Session
 
 _CHUNK_BYTES = 1 << 16
 _ROW = b'{"row":'
+
+
+class _LeftStaleError(Exception):
+    """Closes a reply that is not to be read."""
 
 
 class Stream:
@@ -23,26 +28,31 @@ class Stream:
         self._given = 0
         self._given_crc = 0
 
-    def rows(self) -> Generator[Any, None, None]:
+    def parts(self) -> Generator[list[Any], None, None]:
         failover = self._session.failover()
         while True:
             given_before = self._given
             try:
-                yield from self._rows_from(failover.peer)
+                yield from self._parts_from(failover)
                 return
+            except _LeftStaleError:
+                pass
             except VarveError as error:
                 if self._given > given_before:
                     failover.forget_failures()
                 failover.after(error)
 
-    def _rows_from(self, peer: Peer) -> Iterator[Any]:
+    def _parts_from(self, failover: Failover) -> Iterator[list[Any]]:
         request = self._request
-        with peer.open(request.path, _codec.encode(request.fields), request.timeout) as response:
+        with failover.peer.open(request.path, _codec.encode(request.fields), request.timeout) as response:
+            if request.is_newest and failover.leave_if_stale():
+                raise _LeftStaleError
             for lines in self._unseen(self._row_lines(response)):
+                # Parsing many rows as one array saves a call and an object for each. JSON escapes newlines in text.
+                rows = _codec.decode(b"[%b]" % lines[len(_ROW) : -2].replace(b"}\n" + _ROW, b","))
                 self._given += lines.count(b"\n")
                 self._given_crc = zlib.crc32(lines, self._given_crc)
-                # Parsing many rows as one array saves a call and an object for each. JSON escapes newlines in text.
-                yield from _codec.decode(b"[%b]" % lines[len(_ROW) : -2].replace(b"}\n" + _ROW, b","))
+                yield rows
 
     def _row_lines(self, response: HTTPResponse) -> Iterator[bytes]:
         """Gives the lines between the first and the last, many at a time."""

@@ -4,7 +4,7 @@ import ssl
 from os import PathLike
 from pathlib import Path
 
-from varve._errors import UnavailableError
+from varve._errors import NotSentError
 
 
 class Trust:
@@ -23,7 +23,7 @@ class Trust:
                 context = self._load()
                 self._loaded = revocations, context
         except OSError as error:
-            raise UnavailableError(f"cannot read crl_file {self._crl_file} with its ca_file: {error}") from None
+            raise NotSentError(f"cannot read crl_file {self._crl_file} with its ca_file: {error}") from None
         return context
 
     def _revocations(self) -> bytes:

@@ -32,6 +32,12 @@ class Uri(_Text):
     __slots__ = ()
 
 
+class YearZero(_Text):
+    """The ISO 8601 text of a date or an instant in the year 0, which Python's own types cannot hold."""
+
+    __slots__ = ()
+
+
 @dataclass(frozen=True, slots=True)
 class Bookmark:
     """A transaction's number with the identity of its database. `str` and `parse` store it as text, as Java does."""

@@ -1,11 +1,13 @@
 """Sends a transaction until its outcome is known. docs/guide/transactions.md has the rules of keys and attempts."""
 
+import time
 from typing import Any
 
 from varve import _codec
 from varve._errors import (
     ConflictError,
     ForbiddenError,
+    NotSentError,
     UnauthorizedError,
     UnavailableError,
     UnknownOutcomeError,
@@ -22,11 +24,17 @@ _INQUIRY = -1
 _MOST_SENT_ANEW = 5
 """Behind a proxy that delivers every request twice, no attempt would ever hear why it was refused."""
 
+_MOST_INQUIRIES = 20
+"""Each dates a refusal to within its own round trip, so a quicker one may tell what a slow one could not."""
+
 
 class Write:
-    def __init__(self, session: Session, request: Request, *, key_is_new: bool) -> None:
+    """Takes the `time.monotonic` at which its call began."""
+
+    def __init__(self, session: Session, request: Request, began: float, *, key_is_new: bool) -> None:
         self._session = session
         self._request = request
+        self._began = began
         self._key_is_new = key_is_new
         self._failover = session.failover()
         self._in_doubt = False
@@ -44,42 +52,66 @@ class Write:
             if not isinstance(error, Exception):
                 error.add_note(advice)
                 raise
-            unknown = UnknownOutcomeError(f"{advice}. The last failure: {error}")
-            unknown.key = key
-            raise unknown from error
+            raise UnknownOutcomeError(f"{advice}. The last failure: {error}") from error
 
     def _settle(self) -> dict[str, Any]:
-        attempt, is_fresh, sent_anew = 0, self._key_is_new, 0
+        attempt, sent_anew = 0, 0
         while True:
             outcome = self._send(attempt)
             if isinstance(outcome, dict):
                 return outcome
-            is_verdict = is_fresh and _highest_refused(outcome) is None
-            if (is_verdict and not self._in_doubt and not self._hides_key(outcome)) or _has_reason(
-                outcome, "key-reused"
+            if _highest_refused(outcome) is None and (
+                isinstance(outcome, ConflictError) or (self._key_is_new and not self._in_doubt)
             ):
-                break
-            # An earlier call may have used a higher attempt, or the peer may never have passed this one on.
+                self._in_doubt = False
+                raise outcome
+            following = self._inquire(attempt, outcome)
+            if isinstance(following, dict):
+                return following
+            if sent_anew == _MOST_SENT_ANEW:
+                raise outcome
+            attempt, sent_anew = following, sent_anew + 1
+
+    def _inquire(self, attempt: int, outcome: VarveError) -> dict[str, Any] | int:
+        """Returns the saved reply, or the attempt at which to send the request anew. Otherwise it raises.
+
+        A refusal that came during this call may have been told to another, as the end of all calls before it.
+        """
+        was_judged = _highest_refused(outcome) is None
+        for _ in range(_MOST_INQUIRIES):
+            asked = self._micros()
             inquiry = self._send(_INQUIRY)
+            heard = self._micros()
             if isinstance(inquiry, dict):
                 return inquiry
-            if isinstance(inquiry, UnauthorizedError):
-                raise inquiry
             highest = _highest_refused(inquiry)
-            if highest is None or highest < attempt:
-                for refusal in filter(self._hides_key, (outcome, inquiry)):
-                    self._in_doubt, outcome = True, refusal
-                raise outcome
-            if is_verdict or sent_anew == _MOST_SENT_ANEW:
-                break
+            if not isinstance(inquiry, ConflictError) or highest is None or highest < attempt:
+                raise self._unsettled(outcome, inquiry)
             self._in_doubt = False
-            attempt, is_fresh, sent_anew = highest + 1, True, sent_anew + 1
-        self._in_doubt = False
-        raise outcome
+            least, most = inquiry._age_micros
+            if least > heard or (self._key_is_new and not was_judged):
+                return highest + 1
+            if was_judged or attempt > 0 or most < asked:
+                raise outcome
+        raise UnavailableError(
+            "no writer could tell whether this call began before its key was refused, so it saved nothing:"
+            " send it again if it is still meant"
+        )
 
-    def _hides_key(self, refusal: VarveError) -> bool:
-        """A peer turns a token without the role away unread, whatever an earlier call has done with the key."""
-        return isinstance(refusal, ForbiddenError) and not self._key_is_new
+    def _unsettled(self, outcome: VarveError, inquiry: VarveError) -> VarveError:
+        """Chooses the error of an attempt that the writer is not known to have refused."""
+        if isinstance(inquiry, ConflictError) and inquiry.reason == "key-reused":
+            self._in_doubt = False
+            return inquiry
+        for refusal in (inquiry, outcome):
+            # A peer turns a token without the role away unread, whatever an earlier call has done with the key.
+            if isinstance(refusal, ForbiddenError) and not self._key_is_new:
+                self._in_doubt = True
+                return refusal
+        return inquiry if isinstance(inquiry, UnauthorizedError) or isinstance(outcome, ConflictError) else outcome
+
+    def _micros(self) -> float:
+        return (time.monotonic() - self._began) * 1e6
 
     def _send(self, attempt: int) -> dict[str, Any] | VarveError:
         """Returns a reply or a refusal, and raises if none comes in time."""
@@ -91,7 +123,8 @@ class Write:
             try:
                 reply = self._failover.peer.call(request.path, body, request.timeout)
             except VarveError as error:
-                if attempt == _INQUIRY or _saved_nothing(error):
+                # A peer's `unavailable` ends no doubt, since a proxy may have delivered the request to another first.
+                if attempt == _INQUIRY or isinstance(error, NotSentError) or not is_transient(error):
                     self._in_doubt = doubted_before
                 if not is_transient(error):
                     return error
@@ -101,16 +134,6 @@ class Write:
                 return self._session.accept(request, reply)
             except NoReplyError as error:
                 self._failover.after(error)
-
-
-def _saved_nothing(error: VarveError) -> bool:
-    if isinstance(error, UnavailableError):
-        return not isinstance(error, NoReplyError) and error.code != "timeout"
-    return not is_transient(error)
-
-
-def _has_reason(error: VarveError, reason: str) -> bool:
-    return isinstance(error, ConflictError) and error.reason == reason
 
 
 def _highest_refused(error: VarveError) -> int | None:
