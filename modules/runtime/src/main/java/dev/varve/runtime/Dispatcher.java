@@ -44,6 +44,7 @@ public final class Dispatcher {
   private static final int MOST_SCRATCH_BYTES = 1 << 20;
   private static final int OK = 0;
   private static final int FAILED = 1;
+  private static final String NOT_SERVING = " is not serving ";
   private static final Codec<Failure> FAILURE = Codec.of(Failure.class);
   private static final Failure OF_FORMER_GROUP =
       new Failure(
@@ -92,7 +93,7 @@ public final class Dispatcher {
     try {
       Route<?, ?> route = routes.get(rpc);
       if (route == null) {
-        throw new VarveException(ErrorCode.UNAVAILABLE, node + " is not serving " + rpc);
+        throw new VarveException(ErrorCode.UNAVAILABLE, node + NOT_SERVING + rpc);
       }
       route.run(caller, request, this, sink);
     } catch (RuntimeException e) {
@@ -157,6 +158,11 @@ public final class Dispatcher {
     }
     access.hear(version);
     return null;
+  }
+
+  /** Tells whether a call failed because its node has no handler for it. */
+  public static boolean isNotServed(VarveException failure, Rpc<?, ?> rpc) {
+    return failure.getMessage().endsWith(NOT_SERVING + rpc.name());
   }
 
   public static VarveException noReply(Address from, Rpc<?, ?> rpc, String reason) {

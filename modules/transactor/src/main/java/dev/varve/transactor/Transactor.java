@@ -201,6 +201,7 @@ public final class Transactor implements AutoCloseable {
     new Offers(host, refs, tokens, this::writing).serve();
     network.serve(TxProtocol.TICKET, (_, _) -> writing().ticket());
     network.serve(TxProtocol.REFUSAL_AGE, (_, refused) -> writing().age(refused));
+    network.serve(SavedKeys.REFUSAL_AGES, (_, keys) -> writing().ages(keys));
     network.serve(
         TxProtocol.LOAD, (caller, load) -> writing().load(load, Offers.author(caller, null, null)));
     network.serve(TxProtocol.AWAIT_LOAD, (_, call) -> writing().awaitLoad(call));

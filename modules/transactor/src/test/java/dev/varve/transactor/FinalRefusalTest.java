@@ -4,6 +4,8 @@ import static dev.varve.model.ConflictException.Reason.REFUSED_BEFORE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.varve.api.Import;
+import dev.varve.api.ImportItem;
 import dev.varve.api.Sender;
 import dev.varve.index.refusal.RefusalJobs;
 import dev.varve.index.refusal.RefusalRefs;
@@ -15,15 +17,19 @@ import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.model.Viewer;
 import dev.varve.model.text.Edn;
+import dev.varve.peer.imports.Importer;
 import dev.varve.runtime.Rpc;
+import dev.varve.simhost.SimNetwork;
 import dev.varve.tx.protocol.EncodedRequest;
 import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Once a key has been told of a conflict, no call that began before commits. */
@@ -134,6 +140,39 @@ class FinalRefusalTest {
         .isEqualTo(ErrorCode.CONFLICT);
     assertThat(rig.a.relay("k", UNDO, 1)).isEqualTo("refused-before");
     assertThat(rig.a.relay("k", UNDO, 2)).isEqualTo("t=3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false, true", "true, false, false", "true, true, false"})
+  void anImportSendsAgainOnlyPastARefusalThatIsOlder(
+      boolean isOvertaken, boolean failsOver, boolean isSaved) {
+    TxRequest swap = TxRequest.of((List<?>) Edn.parse("[" + SWAP + "]")).withKey("k");
+    Import job = Import.of("load", List.<ImportItem>of(() -> swap));
+    AtomicInteger messages = new AtomicInteger();
+    // The empty call that starts a session and its reply get through.
+    SimNetwork.Trap losing =
+        rig.world
+            .network()
+            .drop(
+                one -> one.rpc().equals(TxProtocol.LOAD.name()) && messages.incrementAndGet() > 2);
+    CompletableFuture<?> imported = rig.peer.spawn(() -> Importer.run(rig.peer, rig.cluster, job));
+    rig.run(1000);
+    assertThat(messages).hasValue(3);
+    losing.close();
+    if (isOvertaken) {
+      assertThat(rig.outcome(rig.a.offer("k", SWAP, Duration.ZERO))).isEqualTo("cas");
+    }
+    rig.a.commit("undo", UNDO);
+    if (failsOver) {
+      rig.a.host.kill();
+      rig.failOver();
+    }
+    rig.run(60_000);
+    assertThat(imported).isDone();
+    assertThat(imported.isCompletedExceptionally()).isEqualTo(!isSaved);
+    assertThat(rig.logged(BuiltIns.TX_KEY).contains("k")).isEqualTo(isSaved);
+    rig.world.await(rig.peer.spawn(() -> Importer.run(rig.peer, rig.cluster, job)));
+    assertThat(rig.logged(BuiltIns.TX_KEY)).containsOnlyOnce("k");
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Cluster;
+import dev.varve.runtime.Dispatcher;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
@@ -21,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -78,6 +80,7 @@ public final class Importer {
   private final Consumer<Import.Progress> listener;
   private final Deque<ImportEncoder.Entry> toResend = new ArrayDeque<>();
   private final Deque<Sent> inFlight = new ArrayDeque<>();
+  private final Resends resends;
   private Import.Progress progress = NOTHING;
   private @Nullable RuntimeException sourceFailure;
   private boolean onlyChecks;
@@ -98,6 +101,7 @@ public final class Importer {
     this.host = host;
     this.transactors = cluster.nodes(Role.TRANSACTOR).stream().map(Cluster.Node::address).toList();
     this.listener = listener;
+    this.resends = new Resends(host);
     newSession();
     // A new session ends the last one of its name, and other runs may have this import's.
     this.name = name + "#" + session;
@@ -311,13 +315,25 @@ public final class Importer {
   private void receive() {
     Sent oldest = inFlight.element();
     TxProtocol.Loaded loaded;
+    Optional<ImportEncoder.Entry> overtaken = Optional.empty();
     try {
       loaded = awaitReply(oldest);
+      if (oldest.call() == 0) {
+        overtaken = resends.firstOvertaken(toResend, this::refusalAges, this::saved);
+      }
     } catch (VarveException e) {
       turnFrom(writer, e);
       startAgain(0, e);
       return;
     }
+    overtaken.ifPresent(entry -> {
+      VarveException why =
+          new VarveException(
+              ErrorCode.UNAVAILABLE,
+              "its key may have been refused since it was first sent, so it is not sent again");
+      throw new VarveException(
+          why.code(), entry.item().place(entry.number(), why) + ": " + why.getMessage());
+    });
     advance(oldest.entries().subList(0, loaded.saved()), loaded);
     if (loaded.refusal() == null) {
       inFlight.remove();
@@ -340,6 +356,18 @@ public final class Importer {
                   : place);
     }
     startAgain(loaded.saved(), refusal);
+  }
+
+  /** Returns none from a writer of 0.7.0, so that an import outlasts an upgrade. */
+  private long[] refusalAges(List<String> keys) {
+    try {
+      return call(writer, SavedKeys.REFUSAL_AGES, new SavedKeys(keys));
+    } catch (VarveException e) {
+      if (Dispatcher.isNotServed(e, SavedKeys.REFUSAL_AGES)) {
+        return new long[0];
+      }
+      throw e;
+    }
   }
 
   /** Starting again would throw away the work that the writer has done on a slow call. */
@@ -396,6 +424,7 @@ public final class Importer {
     if (saved.isEmpty()) {
       return;
     }
+    resends.remove(saved);
     Import.Mark mark = progress.saved();
     for (ImportEncoder.Entry entry : saved) {
       mark = entry.after(mark);
@@ -445,11 +474,11 @@ public final class Importer {
     long unanswered = inFlight.stream().mapToLong(sent -> sent.entries().size()).sum() - saved;
     inDoubt = Math.max(inDoubt, unanswered);
     while (!inFlight.isEmpty()) {
-      List<ImportEncoder.Entry> entries = inFlight.removeLast().entries();
-      entries
-          .subList(inFlight.isEmpty() ? saved : 0, entries.size())
-          .reversed()
-          .forEach(toResend::addFirst);
+      Sent sent = inFlight.removeLast();
+      List<ImportEncoder.Entry> entries =
+          sent.entries().subList(inFlight.isEmpty() ? saved : 0, sent.entries().size());
+      resends.add(entries, sent.atNs());
+      entries.reversed().forEach(toResend::addFirst);
     }
     newSession();
     if (saved == 0) {

@@ -12,6 +12,7 @@ import dev.varve.tx.protocol.TxProtocol;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Makes a refusal final: once the rules have refused a key, only an attempt that was sent anew may
@@ -162,6 +163,15 @@ public final class RefusalGuard {
    */
   CompletableFuture<Unit> binding(Attempt attempt) {
     return refusals.store(attempt.refusalNumber);
+  }
+
+  /** Returns how long ago each key was last refused at least, or -1 if it never was. Blocks. */
+  long[] agesMicros(List<String> keys) {
+    long[] levels = keys.stream().mapToLong(key -> refusals.level(Name.of(key))).toArray();
+    // Only now, since an age is worth most just before its reply leaves.
+    return IntStream.range(0, levels.length)
+        .mapToLong(i -> levels[i] == RefusedKey.NEVER ? -1 : tickets.minAgeMicros(keys.get(i)))
+        .toArray();
   }
 
   private long lastRefusal(String key) {

@@ -101,8 +101,13 @@ public final class Tickets {
     Noted last = last(RefusedKey.Name.hashOf(refused.key()));
     long storedNs = startNs + last.stored;
     return new ConflictException.Age(
-        (clockNs.getAsLong() - storedNs) / 1000,
+        minAgeMicros(refused.key()),
         last.attempt == refused.attempt() ? (askedNs - storedNs) / 1000 + 1 : null);
+  }
+
+  synchronized long minAgeMicros(String key) {
+    long storedNs = startNs + last(RefusedKey.Name.hashOf(key)).stored;
+    return Math.max(0, clockNs.getAsLong() - storedNs) / 1000;
   }
 
   private Noted last(long hash) {

@@ -200,6 +200,16 @@ public final class WriterTerm {
     return sync().thenApply(_ -> tickets.age(refused, askedNs));
   }
 
+  public CompletableFuture<long[]> ages(SavedKeys keys) {
+    return host.spawn(() -> {
+      try {
+        return guard.agesMicros(keys.keys());
+      } catch (VarveException e) {
+        throw new VarveException(ErrorCode.TIMEOUT, "cannot read refused keys: " + e.getMessage());
+      }
+    });
+  }
+
   private Attempt admit(
       EncodedRequest request,
       Author author,

@@ -25,6 +25,10 @@ public record SavedKeys(List<String> keys) {
   public static final Rpc<SavedKeys, Digests> DIGESTS =
       Rpc.restricted("tx.savedDigests", SavedKeys.class, Digests.class, Role.PEER);
 
+  /** Gives how many microseconds ago each key was last refused at least, or -1 if it never was. */
+  public static final Rpc<SavedKeys, long[]> REFUSAL_AGES =
+      Rpc.restricted("tx.refusalAges", SavedKeys.class, long[].class, Role.PEER);
+
   /** The user and the reason of a committed transaction, which its digest covers. */
   public record Labels(@Nullable String user, @Nullable String reason) {
     public static final Labels NONE = new Labels(null, null);
