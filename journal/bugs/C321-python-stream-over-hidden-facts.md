@@ -14,11 +14,15 @@ By reading, the peer sends nothing while it passes over hidden facts. Before the
 
 ## Fix
 
-None yet. These were weighed, and not built:
+A client that sends the header `Varve-Pulse` gets a part at least four times in each `timeoutMs`, with a line that is no row if there is nothing else. The scan passes over hidden facts a few at a time, so that takes no second thread.
+Older clients would misread that line, and older peers would refuse a field, so it is asked for by a header.
 
-- The peer could send a sign of life. But the wait is inside the API's iterator, so that takes a second thread or a new kind of step. Clients of 0.5.0 would also misread a line that is no row.
-- The client could wait for as long as `/health` answers. Behind a load balancer another peer may answer that, and the stream would hang for good.
+The client could instead wait for as long as `/health` answers. Behind a load balancer another peer may answer that, and the stream would hang for good.
+
+## Cost
+
+One reading of the clock for each row of Python's `datoms`.
 
 ## Tests
 
-`testing/checks/python_stream_over_hidden_facts.py`, which is expected to fail.
+`testing/checks/python_stream_over_hidden_facts.py`, and `test_a_sign_of_life_is_no_row`.

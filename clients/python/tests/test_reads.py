@@ -53,6 +53,12 @@ def test_rows_go_on_after_an_error(
     assert given == list(rows(cluster.connect(timeout=60).as_of(bookmark)))
 
 
+def test_a_sign_of_life_is_no_row(cluster: Cluster, connection: Connection, proxy: Proxy, claim: Entity) -> None:
+    proxy.faults.append(lambda deliver: deliver().replace(b"}\n", b'}\n{"wait":true}\n', 2))
+    through = cluster.connect(proxy.url, retry_for=0).as_of(connection.db().bookmark.t)
+    assert [fact.a for fact in through.datoms("eavt", claim)] == ["claim/number", "claim/reserve"]
+
+
 def test_a_value_never_moves(connection: Connection, claim: Entity) -> None:
     before = connection.db()
     saved = connection.transact([("db/add", claim, "claim/reserve", Decimal("7.00"))], user="ann", reason="Inspection")

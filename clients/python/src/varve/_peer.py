@@ -71,6 +71,7 @@ class Peer:
             "Authorization": "Bearer " + self._current_token(),
             "Content-Type": _codec.MEDIA_TYPE,
             "Accept": _codec.MEDIA_TYPE,
+            "Varve-Pulse": "true",
         }
         tls = self._trust.context() if self._trust else None
         connection = self._reuse(tls) or self._connect(tls)

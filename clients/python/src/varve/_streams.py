@@ -13,6 +13,7 @@ from varve._session import Request, Session
 
 _CHUNK_BYTES = 1 << 16
 _ROW = b'{"row":'
+_PULSE = b'{"wait":true}\n'
 
 
 class _LeftStaleError(Exception):
@@ -63,6 +64,7 @@ class Stream:
                 first, _, lines = lines.partition(b"\n")
                 head = self._session.accept(self._request, first)
                 self._request.pin("asOf", head)
+            lines = lines.replace(_PULSE, b"")
             last = lines.rfind(b"\n", 0, -1) + 1
             if lines and not lines.startswith(_ROW, last):
                 lines, ending = lines[:last], _codec.decode(lines[last:])

@@ -757,13 +757,22 @@ final class PeerDatabase implements Database {
       // Each datom that is passed over is a step too, since there may be any number of those.
       Iterator<Datom> datoms = time.steps(() -> unjudged(db, narrowed.scan()));
       // A stream's iterator would keep the last fact, which may be large.
-      return new Iterator<>() {
+      return new Seeking() {
         private @Nullable Datom unjudged;
         private @Nullable Fact due;
 
         @Override
         public boolean hasNext() {
-          while (due == null && (unjudged != null || datoms.hasNext())) {
+          while (!seek()) {}
+          return due != null;
+        }
+
+        @Override
+        public boolean seek() {
+          for (int left = 64; due == null && (unjudged != null || datoms.hasNext()); left--) {
+            if (left == 0) {
+              return false;
+            }
             Datom datom = unjudged == null ? datoms.next() : unjudged;
             unjudged = datom;
             due =
@@ -774,7 +783,7 @@ final class PeerDatabase implements Database {
                     : null;
             unjudged = null;
           }
-          return due != null;
+          return true;
         }
 
         @Override

@@ -28,6 +28,7 @@ import dev.varve.model.merkle.Checkpoint;
 import dev.varve.peer.FilteredConnection;
 import dev.varve.peer.LoggedFacts;
 import dev.varve.peer.Peer;
+import dev.varve.peer.Seeking;
 import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.server.auth.Caller;
 import dev.varve.server.auth.Person;
@@ -46,6 +47,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Spliterators;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -173,13 +175,19 @@ final class Api {
 
   Object datoms(Request request) {
     Database db = new QueryCall(peer, request).view();
-    Stream<Fact> facts = StreamSupport.stream(scan(db, request).spliterator(), false);
-    return new Lines(
-        reply(request, db.t()),
-        facts
-            .limit(request.number("limit", 1, Long.MAX_VALUE, Long.MAX_VALUE))
-            .map(fact -> row(request, db, fact).build())
-            .iterator());
+    Iterator<Fact> facts = scan(db, request).iterator();
+    long limit = request.number("limit", 1, Long.MAX_VALUE, Long.MAX_VALUE);
+    Lines lines =
+        new Lines(
+            reply(request, db.t()),
+            StreamSupport.stream(Spliterators.spliteratorUnknownSize(facts, 0), false)
+                .limit(limit)
+                .map(fact -> row(request, db, fact).build())
+                .iterator());
+    if (request.takesPulse && limit == Long.MAX_VALUE && facts instanceof Seeking scan) {
+      lines.pulse(request.timeout().dividedBy(4), scan::seek);
+    }
+    return lines;
   }
 
   private static Iterable<Fact> scan(Database db, Request request) {

@@ -33,6 +33,7 @@ final class Call {
   final Route route;
   final Format replyFormat;
   final boolean takesChunks;
+  boolean takesPulse;
 
   private final QueryStringDecoder uri;
   private final Format bodyFormat;
@@ -115,6 +116,7 @@ final class Call {
       fields = queryFields();
     }
     Request parsed = new Request(route, fields, client, startNs, traceparent);
+    parsed.takesPulse = takesPulse;
     if (route.kind() == Route.Kind.WRITE) {
       requireRole(parsed);
     }

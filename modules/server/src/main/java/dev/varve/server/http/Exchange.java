@@ -373,6 +373,7 @@ public final class Exchange extends ChannelInboundHandlerAdapter {
             calls.bodyBudget,
             // Whoever has no token gets no share of the memory.
             client == null ? 0 : calls.config.maxBodyBytes());
+    call.takesPulse = headers.contains("Varve-Pulse");
     call.checkSize(HttpUtil.getContentLength(head, 0L));
     receiving = call;
     if (waiting) {

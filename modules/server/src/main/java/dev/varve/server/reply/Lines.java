@@ -3,7 +3,9 @@ package dev.varve.server.reply;
 import dev.varve.server.format.Format;
 import dev.varve.server.format.Reply;
 import dev.varve.server.format.ReplyBuffer;
+import java.time.Duration;
 import java.util.Iterator;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,11 +13,16 @@ import org.jspecify.annotations.Nullable;
  * fails has an error in place of that line.
  */
 public final class Lines implements StreamedReply {
+  private static final long SHORTEST_PULSE_NS = Duration.ofMillis(10).toNanos();
+
   private final Iterator<? extends @Nullable Object> rows;
   private final Runnable release;
   private @Nullable Reply head;
   private long count;
   private boolean ended;
+  private @Nullable BooleanSupplier seek;
+  private long pulseNs;
+  private long partBeganNs;
 
   public Lines(Reply head, Iterator<? extends @Nullable Object> rows) {
     this(head, rows, () -> {});
@@ -25,6 +32,19 @@ public final class Lines implements StreamedReply {
     this.release = release;
     this.head = head;
     this.rows = rows;
+  }
+
+  /**
+   * Has a part sent after so long, whatever its size, so that the client can tell a long search
+   * from a peer that is frozen. Takes a short step, which tells whether the search has ended.
+   */
+  public void pulse(Duration every, BooleanSupplier step) {
+    pulseNs = Math.max(every.toNanos(), SHORTEST_PULSE_NS);
+    seek = step;
+  }
+
+  private boolean isPulseDue() {
+    return seek != null && System.nanoTime() - partBeganNs > pulseNs;
   }
 
   @Override
@@ -45,6 +65,9 @@ public final class Lines implements StreamedReply {
   private Object nextLine() {
     Reply line = head;
     head = null;
+    while (line == null && seek != null && !seek.getAsBoolean()) {
+      line = isPulseDue() ? new Reply().with("wait", true) : null;
+    }
     if (line == null && rows.hasNext()) {
       line = new Reply().with("row", rows.next());
       count++;
@@ -57,16 +80,21 @@ public final class Lines implements StreamedReply {
 
   @Override
   public void fill(ReplyBuffer part, Format format) {
+    partBeganNs = System.nanoTime();
     Iterator<Object> some =
         new Iterator<>() {
+          private boolean isLate;
+
           @Override
           public boolean hasNext() {
-            return !ended && part.size() < PART_BYTES;
+            return !ended && !isLate && part.size() < PART_BYTES;
           }
 
           @Override
           public Object next() {
-            return nextLine();
+            Object line = nextLine();
+            isLate = isPulseDue();
+            return line;
           }
         };
     format.writeLines(() -> some, part);

@@ -43,6 +43,10 @@ public final class Request {
   private final long startNs;
   private final @Nullable String traceparent;
   private final Duration timeout;
+
+  /** Whether the client has asked for a sign of life while a stream has no row to give. */
+  public boolean takesPulse;
+
   private Found found = new Found();
   private Supplier<CompletableFuture<Unit>> beforeReply = Unit::done;
   private volatile CompletableFuture<Unit> begun = Unit.done();
