@@ -403,7 +403,9 @@ class CommandsTest {
     Files.writeString(
         home.resolve("early.json"), "[[\"db/add\", \":made/later\", \"db/doc\", \"a\"]]");
     Files.writeString(home.resolve("later.edn"), "[{:db/ident :made/later}]");
-    assertThat(varve.run("transact", "early.json", "--key", "early").err()).contains("invalid");
+    for (int attempt = 0; attempt <= 1; attempt++) {
+      assertThat(varve.run("transact", "early.json", "--key", "early").err()).contains("invalid");
+    }
     varve.ok("transact", "later.edn");
     Map<String, Object> heldUp =
         Map.of(
