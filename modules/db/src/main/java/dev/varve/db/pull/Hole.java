@@ -14,7 +14,23 @@ final class Hole {
    *
    * @param complete applies the default and the transform, which have to wait
    */
-  record Unfinished(@Nullable Object value, UnaryOperator<@Nullable Object> complete) {}
+  record Unfinished(@Nullable Object value, UnaryOperator<@Nullable Object> complete) {
+    /** Returns one that gives way to the value that it replaces, if it proves to have none. */
+    Unfinished orElse(Object replaced) {
+      return new Unfinished(
+          value,
+          whole -> {
+            Object own = complete.apply(whole);
+            return own != null
+                ? own
+                : replaced instanceof Unfinished other ? other.finished() : replaced;
+          });
+    }
+
+    @Nullable Object finished() {
+      return complete.apply(finish(value));
+    }
+  }
 
   final Trail trail;
   @Nullable Row row;
@@ -36,8 +52,7 @@ final class Hole {
       Object value = row.pairs[i + 1];
       if (value instanceof Unfinished unfinished) {
         pairs = pairs == row.pairs ? pairs.clone() : pairs;
-        value = finish(unfinished.value);
-        value = unfinished.complete.apply(value);
+        value = unfinished.finished();
       }
       if (value != null && pairs != row.pairs) {
         pairs[kept] = row.pairs[i];

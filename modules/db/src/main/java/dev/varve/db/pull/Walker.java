@@ -433,7 +433,10 @@ final class Walker {
   private boolean replace(int from, Keyword key, Object value) {
     for (int i = from; i < top; i += 2) {
       if (key.equals(stack[i])) {
-        stack[i + 1] = value;
+        stack[i + 1] =
+            value instanceof Hole.Unfinished later
+                ? later.orElse(Objects.requireNonNull(stack[i + 1]))
+                : value;
         return true;
       }
     }

@@ -83,6 +83,14 @@ class PullTest {
   }
 
   @Test
+  void aRenamedSelectionThatFindsNothingLeavesTheKeyToTheWildcard() {
+    expect(
+        "[* {[:claim/party :as :note/body] [:claim/number]}]",
+        ROOF,
+        "{:db/id 1048578 :note/body \"roof\"}");
+  }
+
+  @Test
   void anEntityThatIsNamedTwiceIsReadByEachPattern() {
     ledger.set(HAIL, PARTY, BEN).set(CLAIM, PARTY, BEN).commit();
 
