@@ -95,7 +95,7 @@ final class ClauseParser {
         boolean named = Syntax.isSource(list.getFirst()) && list.size() > 1;
         List<?> rest = named ? list.subList(1, list.size()) : list;
         if (Syntax.is(rest.getFirst(), "not") == negations) {
-          Symbol source = named ? (Symbol) Objects.requireNonNull(list.getFirst()) : defaultSource;
+          Symbol source = named ? source(list.getFirst(), defaultSource) : defaultSource;
           if (rest.getFirst() instanceof List<?> call
               && !call.isEmpty()
               && Syntax.is(call.getFirst(), "fulltext")) {
@@ -194,8 +194,7 @@ final class ClauseParser {
       }
       terms.add(
           isSource
-              ? new Term.SourceName(
-                  Syntax.DEFAULT_SOURCE.equals(arg) ? source : (Symbol) Objects.requireNonNull(arg))
+              ? new Term.SourceName(source(arg, source))
               : arg == null ? new Term.Constant(Inputs.of(null)) : term(arg));
     }
     return new Clause.Call(
@@ -229,13 +228,15 @@ final class ClauseParser {
             : variable(new Symbol("?text " + variables.size()));
     List<Term> terms = new ArrayList<>(List.of(columns.getFirst(), term(call.get(2)), value));
     columns.stream().skip(2).filter(Term.Variable.class::isInstance).forEach(terms::add);
-    Symbol read =
-        Syntax.DEFAULT_SOURCE.equals(call.get(1))
-            ? source
-            : (Symbol) Objects.requireNonNull(call.get(1));
+    Symbol read = source(call.get(1), source);
     return List.of(
         new Clause.Pattern(text, read, List.copyOf(terms)),
         new Clause.Call(text, read, FullText.MATCHES, List.of(value, term(call.get(3))), null));
+  }
+
+  /** Inside a clause that is run on another source, {@code $} is that source. */
+  private static Symbol source(@Nullable Object name, Symbol around) {
+    return Syntax.DEFAULT_SOURCE.equals(name) ? around : (Symbol) Objects.requireNonNull(name);
   }
 
   private Clause nameless(
