@@ -80,6 +80,29 @@ class PlannerTest {
         .containsExactly(40L);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"[?c :claim/code 1]", "[?c :claim/code ?k] [(> ?k 0)]"})
+  void aFilterDoesNotMultiplyAJoinByValue(String filter) {
+    desk.transact("[{:db/ident :claim/code :db/valueType \"long\" :db/cardinality \"one\"}]");
+    int claims = 0;
+    for (int size : List.of(1000, 4000)) {
+      int first = claims;
+      add(size - first, i -> "{:claim/days %d :claim/code %d}".formatted(first + i, i % 2));
+      claims = size;
+      desk.index();
+      Answer answer =
+          ask(
+              "[:find (count ?c) . :in $ [?d ...] :where [?c :claim/days ?d] " + filter + "]",
+              IntStream.range(0, size / 10).boxed().toList());
+
+      assertThat(answer.toList()).containsExactly(size / 20L);
+      assertThat(answer.plan())
+          .allSatisfy(step ->
+              assertThat(Long.parseLong(step.replaceAll(".* -> | rows", "")))
+                  .isLessThanOrEqualTo(size));
+    }
+  }
+
   private void addClaims() {
     add(80, i -> "{:desk/number " + i + "}");
     add(

@@ -117,6 +117,11 @@ final class PatternJoin implements Step {
 
   @Override
   public Estimate estimate(List<@Nullable Object[]> sample) {
+    return estimate(sample, sample);
+  }
+
+  @Override
+  public Estimate estimate(List<@Nullable Object[]> sample, List<@Nullable Object[]> batch) {
     double rows = 0;
     double work = 0;
     boolean whole = false;
@@ -141,8 +146,13 @@ final class PatternJoin implements Step {
         long walked = db.estimate(scan);
         boolean selects =
             probe.v() != null || hints().limitsValue() || pattern.at(Probe.TX).isBound(bound);
-        rows += selects && scan.index() == Index.AEVT ? walked / GUESSED_VALUES : walked;
-        work += walked;
+        // Rows that seek different values share one walk, and no datom is found by two of them.
+        double sought = scan.index() == Index.AEVT ? valuesSought(batch) : 1;
+        rows +=
+            selects && scan.index() == Index.AEVT
+                ? walked / Math.max(GUESSED_VALUES, sought)
+                : walked;
+        work += walked / sought;
         whole |= !selects && hints().search() == null;
       }
     }
@@ -190,6 +200,11 @@ final class PatternJoin implements Step {
       methods.add("sieved");
     }
     return List.of(methods.isEmpty() ? "no match" : String.join(", ", methods));
+  }
+
+  private long valuesSought(List<@Nullable Object[]> rows) {
+    Term key = pattern.at(pattern.at(Probe.V).isBound(bound) ? Probe.V : Probe.TX);
+    return rows.size() == 1 ? 1 : rows.stream().<@Nullable Object>map(key::in).distinct().count();
   }
 
   private Hints hints() {

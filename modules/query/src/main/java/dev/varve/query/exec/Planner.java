@@ -66,7 +66,7 @@ final class Planner {
       if (entityKnown && selectsNothing(option.clause(), bound)) {
         continue;
       }
-      Step.Estimate estimate = option.step().estimate(sample);
+      Step.Estimate estimate = option.step().estimate(sample, rows);
       Priced priced = new Priced(option, estimate, estimate.cost());
       if (estimate.whole() && !option.clause().slots().intersects(bound)) {
         whole.add(

@@ -43,6 +43,11 @@ interface Step {
 
   Estimate estimate(List<@Nullable Object[]> sample);
 
+  /** The same, for a step that some rows make cheaper for each of them. */
+  default Estimate estimate(List<@Nullable Object[]> sample, List<@Nullable Object[]> rows) {
+    return estimate(sample);
+  }
+
   void run(List<@Nullable Object[]> rows, Rows.Out out);
 
   /** Passes on any rows that it held back, once it has been given the last. */
