@@ -24,6 +24,7 @@ import dev.varve.query.parse.QueryParser;
 import dev.varve.query.result.Distinctness;
 import dev.varve.query.result.Page;
 import dev.varve.query.result.Results;
+import dev.varve.query.result.Watch;
 import dev.varve.query.rows.Rows;
 import dev.varve.query.rows.Slice;
 import dev.varve.query.rows.Sorter;
@@ -36,6 +37,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.NonBlockingAttempt;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -51,6 +53,9 @@ public final class Datalog {
   private static final long SLOW_MS = 1000;
   private static final int MAX_CHARACTERS = 1 << 16;
   private static final int MAX_CACHED_CHARACTERS = 1 << 18;
+
+  /** A typed clause takes about as much memory as so many parsed characters. */
+  private static final int CLAUSE_CHARACTERS = 16;
 
   /** More than any stream can reach, and yet a few such numbers add up without overflow. */
   private static final long MOST_ROWS = 1L << 60;
@@ -70,6 +75,9 @@ public final class Datalog {
 
   private record Text(String query, @Nullable String rules) {}
 
+  /** A program, and the text under which it is kept, if it is. */
+  private record Parsed(@Nullable Text text, Program program) {}
+
   private final Budget.Shared shared;
   private final Steering steering;
   private final LongAdder slow;
@@ -83,8 +91,7 @@ public final class Datalog {
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumWeight(MAX_CACHED_CHARACTERS)
-          .<Text, Program>weigher(
-              (text, unused) -> text.query().length() + String.valueOf(text.rules()).length())
+          .<Text, Program>weigher(Datalog::weight)
           .build();
 
   /**
@@ -149,20 +156,39 @@ public final class Datalog {
   public BiPredicate<Integer, List<Integer>> entityColumns(
       Object query, List<@Nullable Object> arguments, Limits limits) {
     try (Budget budget = new Budget(shared, limits.timeout(), limits.maxBytes())) {
-      Program program = program(query, arguments);
-      return TypedQuery.of(program, new Arguments(program, arguments, budget))::holdsEntities;
+      Parsed ready = parsed(query, arguments);
+      return typed(ready, new Arguments(ready.program(), arguments, budget))::holdsEntities;
     }
   }
 
-  private Program program(Object query, List<@Nullable Object> arguments) {
+  private Parsed parsed(Object query, List<@Nullable Object> arguments) {
     List<String> names = inputs(query);
     if (names.size() != arguments.size()) {
       throw new IllegalArgumentException(arguments.size() + " arguments for " + names);
     }
     Object rules = names.contains("%") ? arguments.get(names.indexOf("%")) : null;
-    return query instanceof String text && (rules == null || rules instanceof String)
-        ? parsed.get(new Text(text, (String) rules), unused -> parse(query, rules))
-        : parse(query, rules);
+    if (query instanceof String written && (rules == null || rules instanceof String)) {
+      Text text = new Text(written, (String) rules);
+      return new Parsed(text, parsed.get(text, unused -> parse(query, rules)));
+    }
+    return new Parsed(null, parse(query, rules));
+  }
+
+  private TypedQuery typed(Parsed query, Arguments arguments) {
+    TypedQuery before = query.program().typed().get();
+    TypedQuery typed = TypedQuery.of(query.program(), arguments);
+    if (query.text() != null && (before == null || before.clauses() != typed.clauses())) {
+      // The cache weighs an entry only when it is written.
+      parsed.asMap().computeIfPresent(query.text(), (text, program) -> program);
+    }
+    return typed;
+  }
+
+  private static int weight(Text text, Program program) {
+    TypedQuery typed = program.typed().get();
+    return text.query().length()
+        + String.valueOf(text.rules()).length()
+        + (typed == null ? 0 : CLAUSE_CHARACTERS * typed.clauses());
   }
 
   private Answer run(
@@ -170,9 +196,14 @@ public final class Datalog {
     Budget next = new Budget(shared, limits.timeout(), limits.maxBytes());
     while (true) {
       try (Budget budget = next) {
-        Program ready = program(query, arguments);
-        return budget.limited(
-            () -> run(ready, new Arguments(ready, arguments, budget), limits, streamed, budget));
+        Parsed ready = parsed(query, arguments);
+        return budget.limited(() ->
+            run(
+                ready,
+                new Arguments(ready.program(), arguments, budget),
+                limits,
+                streamed,
+                budget));
       } catch (StackOverflowError e) {
         throw Budget.tooDeep(e);
       } catch (VarveException e) {
@@ -211,9 +242,10 @@ public final class Datalog {
   }
 
   private Answer run(
-      Program query, Arguments arguments, Limits limits, boolean streamed, Budget budget) {
+      Parsed ready, Arguments arguments, Limits limits, boolean streamed, Budget budget) {
+    Program query = ready.program();
     Find find = limits.spansPages() ? query.find().withoutLimit() : query.find();
-    TypedQuery typed = TypedQuery.of(query, arguments);
+    TypedQuery typed = typed(ready, arguments);
     Context context = new Context(arguments.named(), budget, steering, typed.prepare(arguments));
     List<Answer.Puller> pullers = pullers(context, find);
     Body body = typed.body();
@@ -225,6 +257,10 @@ public final class Datalog {
     boolean oneFirstRow = (streamed || find.aggregates()) && arguments.makeOneRow();
     boolean mayRepeat =
         find.aggregates() && !(oneFirstRow && Distinctness.isCertain(context, body, typed.bound()));
+    List<Watch> watches =
+        typed.watches().stream().filter(watch -> !watch.isProved(context, body)).toList();
+    BitSet wanted = Term.slots(body.head());
+    watches.forEach(watch -> watch.addTo(wanted));
     Results results =
         new Results(
             find,
@@ -232,12 +268,12 @@ public final class Datalog {
             budget,
             column -> count(context, column),
             mayRepeat,
+            watches,
             end + 1,
             streamed || start > 0);
 
     Page page = steering.uses(Steering.Method.PAGE, true) ? results.page() : null;
-    Stage.Plan plan =
-        new Stage.Plan(context, null, Term.slots(body.head()), results, false, page, 0);
+    Stage.Plan plan = new Stage.Plan(context, null, wanted, results, false, page, 0);
     Stage first = new Stage(plan, context.bodies().of(body), typed.bound(), typed.plan());
     if (oneFirstRow && (find.aggregates() || end >= MOST_ROWS)) {
       first.allow(new Split(plan, results));

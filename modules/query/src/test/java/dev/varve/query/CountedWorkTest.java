@@ -22,6 +22,7 @@ import dev.varve.query.rows.Sorter;
 import dev.varve.query.value.Ordering;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -54,6 +55,56 @@ class CountedWorkTest {
     String text = "\ufdfa".repeat(1_000_000) + " hail";
 
     assertThat(allocatedBy(() -> assertThat(search.matches(text)).isTrue())).isLessThan(16 << 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[(get ?map ?n 0) ?x] [(zero? ?x)]",
+        "(not [(contains? ?list ?n)])",
+        "(or-join [?list ?n] [(empty? ?list)] (not [(contains? ?list ?n)]))",
+        "(not [$t ?one ?n])"
+      })
+  void aLookUpDoesNotWalkWhatIsGiven(String clauses) {
+    String query =
+        "[:find (count ?n) . :in $ ?size ?map ?list $t :where [(range ?size) [?n ...]] [(count \"a\") ?one] "
+            + clauses
+            + "]";
+    IntFunction<Long> bytes =
+        size -> {
+          List<BigDecimal> even =
+              IntStream.range(0, size / 2).mapToObj(n -> BigDecimal.valueOf(2L * n)).toList();
+          Object map = even.stream().collect(Collectors.toMap(n -> n, n -> 1));
+          Object tuples = even.stream().map(n -> List.of(1, n)).toList();
+          return allocatedBy(() ->
+              assertThat(
+                      Desk.ask(datalog, desk.live.latest(), query, size, map, even, tuples)
+                          .toList())
+                  .containsExactly(size / 2L));
+        };
+    var unused = bytes.apply(500);
+
+    assertThat(bytes.apply(8000)).isLessThan(7 * bytes.apply(2000));
+  }
+
+  @Test
+  void layersOfRulesAreTypedOnceEach() {
+    String rules =
+        IntStream.range(0, 30)
+            .mapToObj(n ->
+                "[(r%d ?x) [(<= ?x 1)]] [(r%1$d ?x) [(dec ?x) ?y] [(pos? ?y)] (r%d ?y)]"
+                    .formatted(n, n + 1))
+            .collect(Collectors.joining(" ", "[", " [(r30 ?x) [(<= ?x 0)]]]"));
+
+    assertThat(
+            Desk.ask(
+                    datalog,
+                    desk.live.latest(),
+                    "[:find ?x :in $ % [?x ...] :where (r0 ?x)]",
+                    rules,
+                    List.of(3, 40))
+                .toList())
+        .containsExactly(List.of(3L));
   }
 
   @Test

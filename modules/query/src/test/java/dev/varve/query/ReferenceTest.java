@@ -140,6 +140,11 @@ class ReferenceTest {
       // It fails on a malformed text or pair, as any function may fail on a row.
       return;
     }
+    if (manner != Manner.SOUND
+        && outcome.toString().matches("(?s).*would count .*(alike|apart as).*")) {
+      // The run itself finds that two branches or members give equal values.
+      return;
+    }
     count(outcome.refusal != null ? "refused" : outcome.rows.isEmpty() ? "empty" : "with rows");
     if (manner == Manner.SOUND || (manner == Manner.BARE && outcome.refusal == null)) {
       Question meant = draft.meant();

@@ -263,7 +263,7 @@ class ReportTest {
     assertThat(ask("[:find ?k ?x" + rows, 64 << 20))
         .isEqualTo(
             LongStream.range(0, 50).mapToObj(k -> List.of(k, new BigDecimal("1.500"))).toList());
-    assertThat(ask("[:find (count ?k) (sum ?x)" + rows, 64 << 20))
+    assertThat(ask("[:find (count ?x) (sum ?x) :with ?k ?x" + rows, 64 << 20))
         .containsExactly(List.of(50L, new BigDecimal("75.000")));
   }
 

@@ -29,7 +29,10 @@ import java.util.stream.Stream;
 final class QueryComparison {
   static final String QUERIES = "queries";
   private static final int MAX_ROWS = 600;
-  private static final Pattern REMEDY = Pattern.compile("once: write (:with[ ?\\w]+)");
+  private static final Pattern REMEDY =
+      Pattern.compile("(?:once:|Otherwise) write (:with[ ?\\w]+)");
+  private static final Pattern ALONE =
+      Pattern.compile("(\\(\\w+ \\S+\\)) would .* of its own, with (?:no :with|(:with[ ?\\w]+))");
 
   private final Dice dice;
   private final Translator translator;
@@ -169,18 +172,34 @@ final class QueryComparison {
       draft.features.add(":with");
     }
     finish(question, varve, draft.features, form, !datomic.refused() && !rows.isEmpty());
-    Matcher remedy = REMEDY.matcher(varve.refused() ? varve.refusal() : "");
-    if (remedy.find()) {
-      compareRemedied(reference, draft.ask(view, find + " " + remedy.group(1)));
+    compareRemedied(elements, varve);
+  }
+
+  /** A total that Varve refused has to run in the way that the refusal gave. */
+  private void compareRemedied(List<String> elements, Outcome refused) {
+    Matcher with = REMEDY.matcher(refused.refused() ? refused.refusal() : "");
+    Matcher alone = ALONE.matcher(refused.refused() ? refused.refusal() : "");
+    if (with.find()) {
+      compareRemedied(elements, with.group(1));
+    } else if (alone.find()) {
+      compareRemedied(
+          elements.stream()
+              .filter(one ->
+                  one.equals(alone.group(1)) || one.startsWith("?") || one.startsWith("(pull"))
+              .toList(),
+          Objects.requireNonNullElse(alone.group(2), ""));
     }
   }
 
-  /** A total that Varve refused has to run with the {@code :with} that the refusal gave. */
-  private void compareRemedied(Reference reference, Question question) {
+  private void compareRemedied(List<String> elements, String with) {
+    Reference reference = new Reference(translator, draft, elements);
+    Question question = draft.ask(view, String.join(" ", elements) + " " + with);
     UnaryOperator<Object> bag =
         answer -> Answers.unordered(new Answers.Bag((Collection<?>) answer));
     Outcome varve = question.askVarve().map(bag);
-    if (varve.refused()) {
+    if (varve.refused() && ALONE.matcher(varve.refusal()).find()) {
+      compareRemedied(elements, varve);
+    } else if (varve.refused() && !varve.refusal().contains(" are alike")) {
       report.mismatch(origin + " with its remedy " + question, "(an answer)", varve);
     } else {
       judge(

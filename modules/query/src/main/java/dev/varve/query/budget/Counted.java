@@ -1,8 +1,12 @@
 package dev.varve.query.budget;
 
+import dev.varve.query.value.Nil;
+import dev.varve.query.value.Ordering;
 import java.util.AbstractList;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -21,11 +25,42 @@ public interface Counted {
     };
   }
 
+  Index index();
+
+  /** Finds a member, or a map's key, by value. It is built when first asked, by any thread. */
+  final class Index {
+    private final Collection<?> members;
+    private volatile @Nullable Object @Nullable [] sorted;
+
+    Index(Collection<?> members) {
+      this.members = members;
+    }
+
+    /** Returns the equal member as a row would hold it, or null. */
+    public @Nullable Object find(@Nullable Object sought) {
+      @Nullable Object[] all = sorted;
+      if (all == null) {
+        all = members.toArray();
+        Arrays.sort(all, Ordering::byValue);
+        sorted = all;
+      }
+      int place = Arrays.binarySearch(all, sought, Ordering::byValue);
+      return place < 0 ? null : Nil.wrap(all[place]);
+    }
+  }
+
   final class OfList extends AbstractList<@Nullable Object> implements Counted {
     private final List<?> items;
+    private final Index index;
 
     OfList(List<?> items) {
       this.items = items;
+      this.index = new Index(items);
+    }
+
+    @Override
+    public Index index() {
+      return index;
     }
 
     @Override
@@ -41,9 +76,16 @@ public interface Counted {
 
   final class OfSet extends AbstractSet<@Nullable Object> implements Counted {
     private final Set<@Nullable Object> items;
+    private final Index index;
 
     OfSet(Set<?> items) {
       this.items = Collections.<@Nullable Object>unmodifiableSet(items);
+      this.index = new Index(items);
+    }
+
+    @Override
+    public Index index() {
+      return index;
     }
 
     @Override
@@ -59,9 +101,16 @@ public interface Counted {
 
   final class OfMap extends AbstractMap<@Nullable Object, @Nullable Object> implements Counted {
     private final Map<@Nullable Object, @Nullable Object> map;
+    private final Index index;
 
     OfMap(Map<?, ?> map) {
       this.map = Collections.<@Nullable Object, @Nullable Object>unmodifiableMap(map);
+      this.index = new Index(map.keySet());
+    }
+
+    @Override
+    public Index index() {
+      return index;
     }
 
     @Override

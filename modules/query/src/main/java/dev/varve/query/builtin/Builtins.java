@@ -13,6 +13,7 @@ import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import dev.varve.query.ast.Builtin;
 import dev.varve.query.ast.Probe;
+import dev.varve.query.budget.Counted;
 import dev.varve.query.value.Entity;
 import dev.varve.query.value.Inputs;
 import dev.varve.query.value.Nil;
@@ -364,8 +365,7 @@ public final class Builtins {
           return found == null && args.size() == 3 ? args.value(2) : found;
         });
     // It asks about the members of a vector too, which is all that JSON can send.
-    define(
-        "contains?", 2, 2, args -> args.items(0).stream().anyMatch(item -> isSought(item, args)));
+    define("contains?", 2, 2, args -> sought(args) != null);
     define(
         "range",
         1,
@@ -480,20 +480,24 @@ public final class Builtins {
         || (value instanceof Map<?, ?> map && map.isEmpty());
   }
 
-  private static boolean isSought(@Nullable Object item, Builtin.Arguments args) {
-    return Ordering.byValue(item, args.value(1)) == 0;
+  /** Returns the member or the key that equals the second argument, as a row would hold it. */
+  private static @Nullable Object sought(Builtin.Arguments args) {
+    if (args.value(0) instanceof Counted given) {
+      return given.index().find(args.value(1));
+    }
+    for (Object item : args.items(0)) {
+      if (Ordering.byValue(item, args.value(1)) == 0) {
+        return Nil.wrap(item);
+      }
+    }
+    return null;
   }
 
   private static @Nullable Object get(Map<?, ?> map, Builtin.Arguments args) {
     Object found = map.get(args.value(1));
-    if (found == null && (args.value(1) instanceof Number || args.value(1) instanceof List)) {
-      for (Map.Entry<?, ?> entry : map.entrySet()) {
-        if (isSought(entry.getKey(), args)) {
-          return entry.getValue();
-        }
-      }
-    }
-    return found;
+    boolean mayDiffer = args.value(1) instanceof Number || args.value(1) instanceof List;
+    Object key = found == null && mayDiffer ? sought(args) : null;
+    return key == null ? found : map.get(key);
   }
 
   private static Builtin.Arguments listed(Builtin.Arguments args) {

@@ -12,6 +12,7 @@ import dev.varve.query.ast.Clause;
 import dev.varve.query.ast.Context;
 import dev.varve.query.ast.Probe;
 import dev.varve.query.ast.Steering;
+import dev.varve.query.budget.Counted;
 import dev.varve.query.builtin.Builtins;
 import dev.varve.query.rows.Rows;
 import dev.varve.query.value.Entity;
@@ -31,10 +32,15 @@ final class CallStep implements Step {
   private static final long LEAST_RESERVED_BYTES = 64 << 10;
   private static final Set<String> READ_ONE_ATTRIBUTE = Set.of("get-else", "missing?");
 
+  /** These go over none of a large argument, or over just one member. */
+  private static final Set<String> LOOK_UP =
+      Set.of("get", "contains?", "nth", "count", "empty?", "nil?", "some?");
+
   private final Stage.Plan plan;
   private final Context context;
   private final Clause.Call call;
   private final Term[] args;
+  private final boolean looksUp;
   private final Failures failures;
   private final LongConsumer work;
   private final LongConsumer room = this::reserve;
@@ -49,6 +55,7 @@ final class CallStep implements Step {
     this.context = plan.context();
     this.call = call;
     this.args = call.args().toArray(new Term[0]);
+    this.looksUp = LOOK_UP.contains(call.function().name());
     this.failures = failures;
     this.work = context.budget()::work;
   }
@@ -183,7 +190,7 @@ final class CallStep implements Step {
     long made = 0;
     for (int i = 0; i < held.length; i++) {
       held[i] = args[i].in(row);
-      made += Rows.bytes(Nil.unwrap(held[i]));
+      made += i == 0 && looksUp && held[i] instanceof Counted ? 0 : Rows.bytes(Nil.unwrap(held[i]));
       if (made > MAX_ARGUMENT_BYTES && call.binding() != null && i > 0) {
         throw VarveException.invalid(
             "its arguments take over " + (MAX_ARGUMENT_BYTES >> 20) + " MiB");

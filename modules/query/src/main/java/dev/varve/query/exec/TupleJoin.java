@@ -8,11 +8,11 @@ import dev.varve.query.rows.Rows;
 import dev.varve.query.value.Nil;
 import dev.varve.query.value.Term;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +25,8 @@ final class TupleJoin implements Step {
   private final List<List<?>> tuples;
   private final List<Term> terms;
 
-  /** A column whose variable is bound, or -1. */
-  private int keyColumn = -1;
+  /** The columns whose variables are bound, once a row has come. */
+  private int @Nullable [] keyColumns;
 
   private final Map<Object, List<List<?>>> byKey = new HashMap<>();
 
@@ -64,30 +64,33 @@ final class TupleJoin implements Step {
 
   @Override
   public List<String> describe() {
-    return List.of(keyColumn < 0 ? "scan tuples" : "hash join with tuples");
+    return List.of(
+        keyColumns == null || keyColumns.length == 0 ? "scan tuples" : "hash join with tuples");
   }
 
   private List<List<?>> candidates(@Nullable Object[] row) {
-    if (keyColumn < 0) {
-      // An argument is mostly the same in every row, so any other variable selects better.
-      keyColumn =
-          IntStream.range(0, terms.size())
-              .filter(i -> terms.get(i) instanceof Term.Variable && terms.get(i).in(row) != null)
-              .boxed()
-              .min(Comparator.comparing(i -> ((Term.Variable) terms.get(i)).keepsSpelling()))
-              .orElse(-1);
-      if (keyColumn < 0) {
-        return tuples;
-      }
-      budget.hold(80L * tuples.size());
-      for (List<?> tuple : tuples) {
-        byKey
-            .computeIfAbsent(Values.key(cell(tuple, keyColumn)), unused -> new ArrayList<>(1))
-            .add(tuple);
+    if (keyColumns == null) {
+      keyColumns =
+          IntStream.range(0, terms.size()).filter(i -> terms.get(i).in(row) != null).toArray();
+      if (keyColumns.length > 0) {
+        budget.hold((72 + 8L * keyColumns.length) * tuples.size());
+        for (List<?> tuple : tuples) {
+          byKey
+              .computeIfAbsent(key(keyColumns, i -> cell(tuple, i)), unused -> new ArrayList<>(1))
+              .add(tuple);
+        }
       }
     }
-    Object held = Objects.requireNonNull(terms.get(keyColumn).in(row));
-    return byKey.getOrDefault(Values.key(held), List.of());
+    return keyColumns.length == 0
+        ? tuples
+        : byKey.getOrDefault(
+            key(keyColumns, i -> Objects.requireNonNull(terms.get(i).in(row))), List.of());
+  }
+
+  private static Object key(int[] columns, IntFunction<Object> value) {
+    return columns.length == 1
+        ? Values.key(value.apply(columns[0]))
+        : IntStream.of(columns).mapToObj(value).map(Values::key).toList();
   }
 
   private static Object cell(List<?> tuple, int column) {

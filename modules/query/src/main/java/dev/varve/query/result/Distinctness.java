@@ -46,8 +46,14 @@ public final class Distinctness {
     return NO_WITNESS;
   }
 
-  private static boolean decidesAll(Context context, Body body, BitSet decided, boolean oneParent) {
+  /** Returns the variables that have one value once some have. */
+  static BitSet decidedBy(Context context, Body body, BitSet known) {
+    BitSet decided = (BitSet) known.clone();
+    var unused = decidesAll(context, body, decided, false);
+    return decided;
+  }
 
+  private static boolean decidesAll(Context context, Body body, BitSet decided, boolean oneParent) {
     List<Clause> left = new ArrayList<>(body.clauses());
     while (left.removeIf(clause -> decides(context, clause, decided, oneParent))) {
       // Each pass may decide variables that an earlier clause needed.

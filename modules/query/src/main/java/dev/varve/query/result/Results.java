@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Results implements Rows.Sink {
   private final Body body;
   private final Find find;
+  private final Budget budget;
   private final List<Term.Variable> variables;
   private final Function<Find.Aggregated, @Nullable Long> count;
 
@@ -38,6 +39,8 @@ public final class Results implements Rows.Sink {
   private @Nullable SeenIds witnessed;
 
   private int witness;
+  private final List<Watch> watches;
+  private final List<Sorter> watched;
   private final long recentBytes;
   private @Nullable RecentTuples recent;
 
@@ -55,13 +58,16 @@ public final class Results implements Rows.Sink {
       Budget budget,
       Function<Find.Aggregated, @Nullable Long> count,
       boolean mayRepeat,
+      List<Watch> watches,
       long wanted,
       boolean spills) {
     this.body = body;
     this.find = find;
+    this.budget = budget;
     this.variables = body.head();
     this.count = count;
-
+    this.watches = watches;
+    this.watched = watches.stream().map(watch -> watch.sorter(budget)).toList();
     this.wanted = wanted;
     this.recentBytes = budget.batchBytes();
     this.wantsAll = spills && wanted > Integer.MAX_VALUE;
@@ -79,6 +85,9 @@ public final class Results implements Rows.Sink {
       recent = new RecentTuples(recentBytes);
     }
     for (@Nullable Object[] row : rows) {
+      for (int i = 0; i < watches.size(); i++) {
+        watched.get(i).add(watches.get(i).tuple(row));
+      }
       @Nullable Object[] tuple = new Object[variables.size()];
       for (int i = 0; i < tuple.length; i++) {
         tuple[i] = valueIn(row, i);
@@ -118,6 +127,11 @@ public final class Results implements Rows.Sink {
    * without aggregates, the variables of {@code :with}.
    */
   public Sorter finish() {
+    for (Sorter sorter : watched) {
+      // Rows that went to disk meet as they are read.
+      sorter.finish().forEach(unused -> budget.tick());
+      sorter.close();
+    }
     if (groups != null) {
       group(groups);
       Sorter ready = wantsAll && find.order().isEmpty() ? groups.inOrderOfColumns() : null;
@@ -139,11 +153,12 @@ public final class Results implements Rows.Sink {
    * to be new, and are right only if no value of it comes twice in any of the parts.
    */
   public Results sibling(Budget budget, int witness) {
-    boolean watches = witness != Distinctness.NO_WITNESS;
+    boolean hasWitness = witness != Distinctness.NO_WITNESS;
     Results part =
-        new Results(find, body, budget, count, distinct != null && !watches, wanted, true);
+        new Results(
+            find, body, budget, count, distinct != null && !hasWitness, watches, wanted, true);
     part.witness = witness;
-    part.witnessed = watches ? new SeenIds(budget) : null;
+    part.witnessed = hasWitness ? new SeenIds(budget) : null;
     return part;
   }
 
@@ -200,6 +215,7 @@ public final class Results implements Rows.Sink {
 
   private List<Sorter> sorters() {
     List<Sorter> sorters = new ArrayList<>(groups == null ? List.of(answer) : groups.sorters());
+    sorters.addAll(watched);
     if (distinct != null) {
       sorters.add(distinct);
     }

@@ -182,6 +182,9 @@ public final class Arguments {
       converted.add(reader.read(input, value));
       budget.hold(WAY_BYTES * Math.max(1, input.parts.size()));
     }
+    if (input.checkRows != null) {
+      input.checkRows.accept(converted);
+    }
     return converted;
   }
 

@@ -10,8 +10,10 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that typing a query has read of one run's schemas and arguments. The typed query serves any
@@ -54,6 +56,15 @@ final class Assumptions {
         .toList();
   }
 
+  @Nullable Attribute named(Symbol source, Object name) {
+    return ask(
+            other -> Optional.ofNullable(other.naming().attribute(source, name)),
+            "named",
+            source,
+            name)
+        .orElse(null);
+  }
+
   /** Returns the type of the values of some attributes. */
   Type valuesOf(Symbol source, Type names) {
     if (names.isNone()) {
@@ -77,7 +88,7 @@ final class Assumptions {
   boolean fits(Input input, Type type) {
     Function<Arguments, Boolean> question =
         other -> {
-          Conversion conversion = new Conversion(other.naming(), Use.DEFAULT, false, false);
+          Conversion conversion = new Conversion(other.naming(), Use.DEFAULT, false, true);
           return other.values(input).stream()
               .allMatch(value ->
                   Inputs.ifItFits(ValueType.REF, () -> conversion.to(type, value)) != null);

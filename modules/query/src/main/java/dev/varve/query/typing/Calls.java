@@ -8,24 +8,23 @@ import dev.varve.query.ast.Binding;
 import dev.varve.query.ast.Builtin;
 import dev.varve.query.ast.Clause;
 import dev.varve.query.ast.Source;
+import dev.varve.query.builtin.Adapted;
 import dev.varve.query.builtin.Builtins;
 import dev.varve.query.builtin.FullText;
 import dev.varve.query.value.Inputs;
 import dev.varve.query.value.Nil;
 import dev.varve.query.value.Numbers;
 import dev.varve.query.value.Texts;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Types one call, given the types of its arguments. */
@@ -102,10 +101,16 @@ final class Calls {
     Input.Place place = new Input.Place(call.text(), optional);
     // A test whose result is bound can choose a branch later.
     Input.Place test = new Input.Place(call.text(), optional || call.binding() != null);
-    Predicate<Object> testsFor = test.optional() && args.size() == 1 ? testsFor() : null;
-    if (testsFor != null && !args.getFirst().inputs().isEmpty()) {
-      args.getFirst().inputs().forEach(input -> input.tests.add(testsFor));
-    } else {
+    Set<ValueType> kinds = Builtins.typesTested(call.function());
+    boolean choosesBranch = test.optional() && isTest();
+    Set<Input> pure = choosesBranch ? args.getFirst().inputs() : Set.of();
+    if (choosesBranch) {
+      for (Input input : pure.isEmpty() ? args.getFirst().given() : pure) {
+        input.testedTypes.addAll(kinds == null ? Set.of() : kinds);
+        input.tests.addAll(Stream.ofNullable(testsFor()).toList());
+      }
+    }
+    if (pure.isEmpty()) {
       for (int i = 0; i < args.size(); i++) {
         take(args.get(i), signature.at(i), call.binding() != null, place);
       }
@@ -121,12 +126,16 @@ final class Calls {
     } else if (ORDERS.contains(name)) {
       IntStream.range(1, args.size())
           .forEach(i -> Meetings.meet(args.get(i - 1), args.get(i), Use.ORDERED, place));
+      args.stream()
+          .filter(arg -> !name.equals("==") || arg.known().isNone())
+          .forEach(arg -> Meetings.order(arg, call.text()));
     }
     checkSpecial(place);
     if (name.equals("min") || name.equals("max")) {
       // Division would drop the fraction of 500.00 if it became a long.
       Meetings.offerDefaults(
           result().only(shape -> !Numbers.WHOLE.contains(Type.kindOf(shape))), place);
+      result().given().forEach(input -> input.rivals.addAll(result().given()));
     } else if (name.equals("get-else") || (name.equals("get") && args.size() == 3)) {
       Meetings.offerDefaults(result().or(args.getLast()), place);
       args.getLast().given().forEach(input -> input.isStandIn = true);
@@ -164,14 +173,17 @@ final class Calls {
         (strict && parameter.use() != Use.CHECKED)
             || !arg.known().meets(parameter.takes(), Use.OPERAND);
     Input.Want want =
-        new Input.Want(
-            parameter.reads(), parameter.use(), must && arg.tested() == null, false, place);
+        new Input.Want(parameter.reads(), parameter.use(), must, false, place, arg.tested());
     arg.given().forEach(input -> input.wants.add(want));
   }
 
   /** Returns the function as it runs: it passes over other types, and converts its numbers. */
   Builtin function(boolean optional, IntPredicate isWritten) {
     Builtin.Implementation function = call.function().implementation();
+    if (name.equals("entid") && args.getLast().known().isNone()) {
+      function =
+          Adapted.byLaterNames(function, optional ? testedFor(args.getLast()) : unused -> false);
+    }
     for (int i = 0; i < args.size(); i++) {
       Signature.Parameter parameter =
           name.equals("get") && i == 1 && !isOfMaps() ? Signature.Parameter.WHOLE : signature.at(i);
@@ -182,73 +194,44 @@ final class Calls {
                   .allMatch(shape ->
                       Type.kindOf(shape) != null
                           && Type.of(shape).meets(parameter.takes(), Use.OPERAND));
-      if (!isSure && testsFor() == null) {
-        function = passingOver(function, i, parameter.test());
+      if (!isSure && !isTest()) {
+        function = Adapted.passingOver(function, i, parameter.test());
       }
-      if (optional && !isWritten.test(i)) {
-        function = excusing(function, i, args.get(i).inputs());
+      if (optional && !isWritten.test(i) && !args.get(i).inputs().isEmpty()) {
+        function = Adapted.excusing(function, i, testedFor(args.get(i)));
       }
     }
     // A pattern that is no constant may lack its groups, which stays a failure.
     if (call.binding() != null
         && !(call.binding() instanceof Binding.Scalar)
         && !name.startsWith("re-")) {
-      Builtin.Implementation any = function;
-      function =
-          given -> {
-            Object made = any.apply(given);
-            return made instanceof Collection || made instanceof Map ? made : null;
-          };
+      function = Adapted.spreading(function);
     }
     ValueType type =
         result.wants.isEmpty()
             ? null
             : Meetings.numberType(result, computed().numbers(), CASTS.contains(name));
-    Builtin.Implementation untyped = function;
-    return call.function()
-        .with(type == null ? untyped : given -> exactly(type, untyped.apply(given)));
+    return call.function().with(type == null ? function : Adapted.making(function, type));
   }
 
-  private static Builtin.Implementation passingOver(
-      Builtin.Implementation function, int place, Predicate<Object> takes) {
-    return args -> takes.test(Nil.wrap(args.held().get(place))) ? function.apply(args) : null;
+  /** Tells the values of an argument that need not fit, since another branch is for them. */
+  private static Predicate<Object> testedFor(Type arg) {
+    Set<Input> inputs = arg.inputs();
+    boolean isNarrowed = Type.narrows(arg.tested());
+    return value ->
+        inputs.stream()
+            .anyMatch(input ->
+                input.tests.stream().anyMatch(test -> test.test(value))
+                    || (!isNarrowed && input.testedTypes.contains(Inputs.typeOf(value)))
+                    || input.switches.stream().anyMatch(one -> one.spells(value)));
   }
 
-  /** A value that the query tests for may be one that the function fails on, as "" is no date. */
-  private static Builtin.Implementation excusing(
-      Builtin.Implementation function, int place, Set<Input> inputs) {
-    List<Predicate<Object>> tests = new ArrayList<>();
-    for (Input input : inputs) {
-      tests.addAll(input.tests);
-      input.switches.forEach(one ->
-          one.constants()
-              .forEach(constant ->
-                  tests.add(value -> Kin.spells(Nil.unwrap(value), Nil.unwrap(constant)))));
-    }
-    return tests.isEmpty()
-        ? function
-        : args -> {
-          try {
-            return function.apply(args);
-          } catch (RuntimeException e) {
-            if (Builtins.isFailure(e)
-                && tests.stream().anyMatch(test -> test.test(Nil.wrap(args.held().get(place))))) {
-              return null;
-            }
-            throw e;
-          }
-        };
+  private boolean isTest() {
+    return Builtins.typesTested(call.function()) != null || testsFor() != null;
   }
 
-  private static @Nullable Object exactly(ValueType type, @Nullable Object made) {
-    return made instanceof List<?> range
-        ? range.stream().<@Nullable Object>map(number -> exactly(type, number)).toList()
-        : made instanceof Number number ? Numbers.exactly(type, number) : made;
-  }
-
-  /** Returns the inputs that a test of one value tells from the others, or null if it is none. */
+  /** Returns the few values that a test tells from the others, or null if it is no such test. */
   private @Nullable Predicate<Object> testsFor() {
-    Set<ValueType> kinds = Builtins.typesTested(call.function());
     return switch (name) {
       case "clojure.string/blank?" ->
           value -> value instanceof Nil || (value instanceof String text && text.isBlank());
@@ -256,15 +239,25 @@ final class Calls {
       case "nil?", "some?" -> Nil.class::isInstance;
       case "not", "true?", "false?", "boolean" ->
           value -> value instanceof Boolean || value instanceof Nil;
-      default -> kinds == null ? null : value -> kinds.contains(Inputs.typeOf(value));
+      default -> null;
     };
   }
 
   private static void equate(
       Type a, boolean aIsWritten, Type b, boolean bIsWritten, Input.Place place) {
     Meetings.meet(a, b, Use.EQUATED, place);
-    if (place.optional() && aIsWritten != bIsWritten) {
-      Meetings.testFor(aIsWritten ? a : b, aIsWritten ? b : a, place);
+    if (aIsWritten == bIsWritten) {
+      return;
+    }
+    Type constant = aIsWritten ? a : b;
+    Type tested = aIsWritten ? b : a;
+    if (!tested.known().isNone()) {
+      tested
+          .given()
+          .forEach(input -> constant.inputs().forEach(one -> input.tests.add(one::spells)));
+    }
+    if (place.optional()) {
+      Meetings.testFor(constant, tested, place);
     }
   }
 
@@ -383,9 +376,7 @@ final class Calls {
   }
 
   private static void checkInputs(Type type, Input.Place place, Consumer<Object> test) {
-    if (type.tested() == null) {
-      type.given().forEach(input -> input.checks.add(new Input.Check(test, place)));
-    }
+    type.given().forEach(input -> input.checks.add(new Input.Check(test, place, type.tested())));
   }
 
   private static void require(boolean holds, Object value, String otherwise) {

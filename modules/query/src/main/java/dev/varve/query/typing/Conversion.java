@@ -112,7 +112,7 @@ final class Conversion {
       Symbol source = type.all(Type.Ref.class).getFirst().source();
       boolean isIdent =
           (value instanceof Keyword || value instanceof String)
-              && Inputs.ifItFits(ValueType.REF, () -> naming.entity(source, value, false, true))
+              && Inputs.ifItFits(ValueType.REF, () -> naming.entity(source, value, false, false))
                   instanceof Entity named
               && named.exists();
       if (use != Use.ORDERED && (isIdent || Numbers.isWhole(value))) {
@@ -181,9 +181,13 @@ final class Conversion {
       throw notANumber(kind, value);
     }
     boolean isSole = among.shapes().size() == 1 || among.numbers().size() == 1;
+    if (use == Use.DEFAULT && inArithmetic && hasPoint(value) && Numbers.WHOLE.contains(kind)) {
+      throw notANumber(kind, value);
+    }
     // A float is the nearest to what was written, so it would equal few numbers by value.
     if (use.isExact() || (isSole && kind == ValueType.FLOAT)) {
-      return Coercion.to(kind, Inputs.byValue(kind, number));
+      Number typed = (Number) Coercion.to(kind, Inputs.byValue(kind, number));
+      return !use.isExact() && inArithmetic && Numbers.compare(typed, number) == 0 ? number : typed;
     }
     if (use == Use.OPERAND
         && kind == ValueType.LONG
@@ -196,6 +200,12 @@ final class Conversion {
             || kind == ValueType.DOUBLE
             || Numbers.isFloating(number);
     return isSole && converts && !inArithmetic ? Numbers.exactly(kind, number) : number;
+  }
+
+  static boolean hasPoint(Object value) {
+    return value instanceof String text
+        ? text.contains(".")
+        : value instanceof Number && !Numbers.isWhole(value);
   }
 
   private VarveException notANumber(ValueType kind, Object value) {

@@ -2,6 +2,7 @@ package dev.varve.query.typing;
 
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
+import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
 import dev.varve.model.ValueType;
 import dev.varve.query.ast.Binding;
@@ -155,11 +156,13 @@ final class Inference {
     Map<Scope, Scope.Summary> all = scope.shared.closed().getOrDefault(way, used.solved.get(in));
     if (all == null) {
       all = solve(used, in);
-      used.solved.put(in, all);
       // Layers of rules that each use the next one twice would otherwise double at every layer.
       if (all.values().iterator().next().out().stream().allMatch(Type::isClosed)) {
-        all = solve(used.copy(), in);
         scope.shared.closed().put(way, all);
+        // It now belongs to all who use the rule this way, so another way needs another scope.
+        branch.uses().put(use, used.copy());
+      } else {
+        used.solved.put(in, all);
       }
     }
     return all;
@@ -258,7 +261,7 @@ final class Inference {
 
   private Type place(Clause.Pattern pattern, int place) {
     Symbol source = pattern.source();
-    Type names = typeOf(pattern.at(Probe.A), pattern);
+    Type names = names(pattern.at(Probe.A), pattern, 2);
     return switch (place) {
       case Probe.E -> {
         List<Attribute> attributes = assumptions.attributes(source, names);
@@ -274,6 +277,40 @@ final class Inference {
       case Probe.TX -> Type.entity(source, Type.Role.TRANSACTION);
       default -> Type.of(ValueType.BOOLEAN);
     };
+  }
+
+  /** Returns the type of an attribute, or of the input by which other clauses find it. */
+  Type names(Term attribute, Clause but, int steps) {
+    Type own = typeOf(attribute, but);
+    if (!own.inputs().isEmpty() || steps == 0 || !(attribute instanceof Term.Variable)) {
+      return own;
+    }
+    for (Clause clause : branch.clauses()) {
+      Term name = nameOf(attribute, clause);
+      Type found = name == null ? own : names(name, clause, steps - 1);
+      if (!found.inputs().isEmpty()) {
+        return found;
+      }
+    }
+    return own;
+  }
+
+  private @Nullable Term nameOf(Term entity, Clause clause) {
+    if (clause instanceof Clause.Call call && call.args().size() == 2) {
+      int place = call.args().indexOf(entity);
+      return switch (call.function().name()) {
+        case "entid" ->
+            new Binding.Scalar(entity).equals(call.binding()) ? call.args().getLast() : null;
+        case "=" -> place >= 0 && call.binding() == null ? call.args().get(1 - place) : null;
+        default -> null;
+      };
+    }
+    return clause instanceof Clause.Pattern pattern
+            && pattern.at(Probe.E).equals(entity)
+            && typeOf(pattern.at(Probe.A), pattern).given().stream()
+                .anyMatch(one -> one.isConstant() && one.spells(Keyword.of("db/ident")))
+        ? pattern.at(Probe.V)
+        : null;
   }
 
   private void noteTest(Clause clause) {

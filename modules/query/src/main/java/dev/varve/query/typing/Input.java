@@ -1,6 +1,7 @@
 package dev.varve.query.typing;
 
 import dev.varve.model.Symbol;
+import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import dev.varve.query.budget.Budget;
 import dev.varve.query.value.Nil;
@@ -10,6 +11,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -76,8 +78,19 @@ final class Input {
    *
    * @param must false if one that does not fit is just passed over
    * @param inTuple whether they are in a slot there, and so may be nil
+   * @param guard the types that a test such as {@code string?} lets through, or null
    */
-  record Want(Type type, Use use, boolean must, boolean inTuple, Place place) {
+  record Want(
+      Type type,
+      Use use,
+      boolean must,
+      boolean inTuple,
+      Place place,
+      @Nullable Set<ValueType> guard) {
+    Want(Type type, Use use, boolean must, boolean inTuple, Place place) {
+      this(type, use, must, inTuple, place, null);
+    }
+
     /** Tells whether all that it meets is other inputs. */
     boolean isLink() {
       return type.known().isNone();
@@ -85,7 +98,7 @@ final class Input {
   }
 
   /** A test that each value has to pass, by not throwing. */
-  record Check(Consumer<Object> test, Place place) {}
+  record Check(Consumer<Object> test, Place place, @Nullable Set<ValueType> guard) {}
 
   /** The index of the attribute that stands beside a value in a tuple. */
   record Beside(int index, Symbol source) {}
@@ -101,6 +114,10 @@ final class Input {
   final Set<Input> switches = new LinkedHashSet<>();
 
   final List<Predicate<Object>> tests = new ArrayList<>();
+  final Set<ValueType> testedTypes = EnumSet.noneOf(ValueType.class);
+
+  /** The inputs that {@code min} or {@code max} may give in its place. */
+  final Set<Input> rivals = new LinkedHashSet<>();
 
   /** Once it is {@link #settle settled}, the inputs that it meets, and those that they meet. */
   final Set<Input> linked = new LinkedHashSet<>();
@@ -119,9 +136,17 @@ final class Input {
   /** Whether it is the default of a function. */
   boolean isStandIn;
 
+  /** Whether the query asks for parts that are too deep, as a recursion may without end. */
+  boolean isCutOff;
+
   boolean inArithmetic;
-  boolean mustMeetLinked;
   @Nullable Beside beside;
+
+  /** What a total asks of all its rows, once they are converted. */
+  @Nullable Consumer<List<Object>> checkRows;
+
+  /** A place that puts its values in order, if there is one. */
+  @Nullable Place ordered;
 
   private final @Nullable Function<Arguments, List<Object>> values;
   private final @Nullable Input whole;
@@ -163,15 +188,17 @@ final class Input {
 
   /** Tells whether it meets at most one type and nothing else, as nearly every input does. */
   boolean isPlain() {
-    return (types.isEmpty()
+    return ((types.isEmpty() && ordered == null)
             || (types.size() == 1
                 && types.getFirst().must()
+                && types.getFirst().guard() == null
                 && types.getFirst().use() != Use.CHECKED
                 && parts.isEmpty()
                 && !inArithmetic))
         && linked.isEmpty()
         && switches.isEmpty()
         && tests.isEmpty()
+        && testedTypes.isEmpty()
         && checks.isEmpty()
         && !isSwitch
         && beside == null;
@@ -182,7 +209,8 @@ final class Input {
   }
 
   Type part(Part part) {
-    return depth == DEEPEST ? Type.UNKNOWN : child(part).type();
+    isCutOff |= depth == DEEPEST;
+    return isCutOff ? Type.NONE : child(part).type();
   }
 
   /** Returns every value that it has in one run, as it was written. */
@@ -190,8 +218,12 @@ final class Input {
     return Objects.requireNonNull(values).apply(run);
   }
 
-  /** Returns the values of a constant, or of a part of one. */
-  List<Object> constants() {
+  /** Tells whether a value is one of those of a constant, or of a part of one. */
+  boolean spells(Object value) {
+    return constants().stream().anyMatch(one -> Kin.spells(Nil.unwrap(value), Nil.unwrap(one)));
+  }
+
+  private List<Object> constants() {
     return whole == null
         ? List.of(Objects.requireNonNull(constant))
         : partsOf(whole.constants(), Objects.requireNonNull(part));
@@ -261,7 +293,13 @@ final class Input {
         budget.tick();
         Use use = want.use().isExact() && !way.use().isExact() ? Use.EQUATED : want.use();
         Want own =
-            new Want(want.type(), use, want.must() && way.must(), want.inTuple(), want.place());
+            new Want(
+                want.type(),
+                use,
+                want.must() && way.must(),
+                want.inTuple(),
+                want.place(),
+                want.guard() != null ? want.guard() : way.guard());
         if (!want.isLink()) {
           types.add(own);
           continue;
@@ -269,7 +307,6 @@ final class Input {
         for (Input other : want.type().given()) {
           if (input.equals(this)) {
             linked.add(other);
-            mustMeetLinked |= want.must();
           }
           boolean isNew = related.add(other);
           if ((own.use().isExact() && matched.add(other)) || isNew) {

@@ -13,7 +13,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,8 @@ final class Kin {
   private final Set<String> texts = new HashSet<>();
   private final Map<ValueType, Boolean> spelledByAText = new EnumMap<>(ValueType.class);
   private final Map<Integer, Kin> slots = new HashMap<>();
+  private final Map<Boolean, Set<ValueType>> numbers = new HashMap<>();
+  private @Nullable Boolean misorders;
 
   /** Tells whether two inputs are equal, once a text is read in the other's type. */
   static boolean spells(@Nullable Object a, @Nullable Object b) {
@@ -58,31 +63,78 @@ final class Kin {
     }
   }
 
-  /**
-   * Returns one of these values as all are to be read. A text takes another's type if it can.
-   *
-   * @param matched whether they share a variable, so that their numbers need one type
-   */
-  Object alike(Object value, boolean matched) {
-    List<ValueType> numbers = kinds.stream().filter(Numbers.TYPES::contains).toList();
-    Object read = value;
-    if (value instanceof String text) {
-      read =
-          kinds.stream()
-              .filter(kind -> kind != ValueType.STRING)
-              .flatMap(kind -> Stream.ofNullable(read(text, kind)))
-              .findFirst()
-              .orElse(text);
-      read = read instanceof Number number ? Numbers.exactly(numbers.getFirst(), number) : read;
-    } else if (value instanceof List<?> tuple) {
-      return IntStream.range(0, tuple.size())
-          .<@Nullable Object>mapToObj(i ->
-              Nil.unwrap(slots.getOrDefault(i, new Kin()).alike(Nil.wrap(tuple.get(i)), matched)))
-          .toList();
+  /** Reads a text in the type of another of these values, if it can. */
+  Object alike(Object value, boolean inArithmetic) {
+    if (value instanceof List<?> tuple) {
+      return eachSlot(tuple, (slot, one) -> slot.alike(one, inArithmetic));
     }
-    return matched && numbers.size() > 1 && read instanceof Number number
-        ? Numbers.decimal(number)
-        : read;
+    for (ValueType kind : kinds) {
+      if (kind != ValueType.STRING && value instanceof String text) {
+        Object read = Numbers.WHOLE.contains(kind) ? number(text, inArithmetic) : read(text, kind);
+        if (read != null) {
+          return read;
+        }
+      }
+    }
+    return value;
+  }
+
+  /** Gives a number the one type of all these, which is a decimal unless they agree. */
+  Object joinable(Object value, boolean inArithmetic) {
+    if (value instanceof List<?> tuple) {
+      return eachSlot(tuple, (slot, one) -> slot.joinable(one, inArithmetic));
+    }
+    if (!(value instanceof Number number)) {
+      return value;
+    }
+    Set<ValueType> all = numbers(inArithmetic);
+    return Numbers.exactly(all.size() == 1 ? all.iterator().next() : ValueType.BIGDEC, number);
+  }
+
+  /** Returns the types of the numbers, and of the texts that read as numbers. */
+  Set<ValueType> numbers(boolean inArithmetic) {
+    return numbers.computeIfAbsent(
+        inArithmetic,
+        unused ->
+            Stream.concat(
+                    kinds.stream(),
+                    texts.stream()
+                        .flatMap(text -> Stream.ofNullable(number(text, inArithmetic)))
+                        .map(Inputs::typeOf))
+                .filter(Numbers.TYPES::contains)
+                .collect(Collectors.toSet()));
+  }
+
+  /** Tells whether the texts all read as numbers, and would have another order as those. */
+  boolean misordersNumbers() {
+    if (misorders == null) {
+      List<Number> read =
+          texts.stream().allMatch(text -> number(text, true) != null)
+              ? texts.stream()
+                  .sorted(Ordering::compare)
+                  .map(text -> Objects.requireNonNull(number(text, true)))
+                  .toList()
+              : List.of();
+      misorders =
+          IntStream.range(1, read.size())
+              .anyMatch(i -> Numbers.compare(read.get(i - 1), read.get(i)) >= 0);
+    }
+    return misorders;
+  }
+
+  /** Reads a text as a decimal, unless it is written as a whole number and is in no arithmetic. */
+  static @Nullable Number number(String text, boolean inArithmetic) {
+    Number read = (Number) read(text, ValueType.BIGDEC);
+    return read == null || inArithmetic || text.contains(".")
+        ? read
+        : Numbers.exactly(ValueType.LONG, read);
+  }
+
+  private Object eachSlot(List<?> tuple, BiFunction<Kin, Object, Object> reading) {
+    return IntStream.range(0, tuple.size())
+        .<@Nullable Object>mapToObj(i ->
+            Nil.unwrap(reading.apply(slots.getOrDefault(i, new Kin()), Nil.wrap(tuple.get(i)))))
+        .toList();
   }
 
   /** Tells whether a value that has been read could equal one of these, or there are none. */

@@ -63,8 +63,7 @@ final class Meetings {
         boolean isOneOfSeveral =
             other.known().isNone() && input.isConstant() && mine.shapes().size() > 1;
         input.wants.add(
-            new Input.Want(
-                other, use, must && mine.tested() == null && !isOneOfSeveral, inTuple, place));
+            new Input.Want(other, use, must && !isOneOfSeveral, inTuple, place, tested));
       } else if (shape instanceof Type.Computed computed && use == Use.MATCHED) {
         computed.call().wants.add(new Input.Want(other, use, must, inTuple, place));
       } else {
@@ -110,6 +109,19 @@ final class Meetings {
       type.given()
           .forEach(
               input -> input.wants.add(new Input.Want(known, Use.DEFAULT, false, false, place)));
+    }
+  }
+
+  /** Has the defaults of a type fit its other values, unless the query tests for them anywhere. */
+  static void order(Type type, String text) {
+    Input.Place place = new Input.Place(text, true);
+    for (Input input : type.given()) {
+      if (type.known().isNone()) {
+        input.ordered = place;
+      } else {
+        input.wants.add(
+            new Input.Want(type.known(), Use.ORDERED, true, false, place, type.tested()));
+      }
     }
   }
 

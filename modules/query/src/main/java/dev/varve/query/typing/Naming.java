@@ -68,6 +68,7 @@ final class Naming {
 
   /**
    * Returns an attribute, or null if there is none. One that is created later has its type already.
+   * The rest of it may yet change, and so is taken to be what refuses no query.
    */
   @Nullable Attribute attribute(Symbol source, Object name) {
     Db db = context.facts(source);
@@ -77,7 +78,21 @@ final class Naming {
             () -> {
               Object own = name instanceof List ? (Object) db.resolve(name) : name;
               Attribute then = db.attribute(own);
-              return then != null ? then : db.attributeEver(own);
+              Attribute later = then == null ? db.attributeEver(own) : null;
+              return later == null
+                  ? then
+                  : new Attribute(
+                      later.id(),
+                      later.ident(),
+                      later.type(),
+                      false,
+                      false,
+                      Attribute.Uniqueness.VALUE,
+                      false,
+                      List.of(),
+                      true,
+                      later.tupleAttributes(),
+                      later.tupleTypes());
             });
   }
 

@@ -32,8 +32,24 @@ import org.jspecify.annotations.Nullable;
  * Converts an input once, to the one type that all its wants accept, or refuses it. For one run.
  */
 final class Reader {
+  /** Whether some branch tests for one very value, and whether one tests for its type. */
+  private record Excuse(Object value, boolean byValue, boolean byType) {
+    boolean holdsAt(Input.Place place, @Nullable Set<ValueType> guard) {
+      if (Type.narrows(guard)) {
+        return !Objects.requireNonNull(guard).contains(Inputs.typeOf(value))
+            || (byValue && place.optional());
+      }
+      return (guard != null && value instanceof Nil) || (isAny() && place.optional());
+    }
+
+    boolean isAny() {
+      return byValue || byType;
+    }
+  }
+
   private final Arguments run;
   private final IdentityHashMap<Set<Input>, Kin> kin = new IdentityHashMap<>(0);
+  private final IdentityHashMap<Set<Input>, Kin> kinWithSwitches = new IdentityHashMap<>(0);
 
   Reader(Arguments run) {
     this.run = run;
@@ -62,25 +78,28 @@ final class Reader {
     }
     List<Input.Want> wants = wants(places, tuple);
     Object tested = testedFor(places, written);
-    boolean excused = inSwitch || tested != null;
     Object value = written;
-    for (Input place : places) {
-      excused |= place.tests.stream().anyMatch(test -> test.test(written));
-    }
     if (tested instanceof Keyword keyword) {
       // The test has to hold for "all" and :all alike, even if the other branch reads texts.
       value = wants.stream().anyMatch(Reader::takesOnlyTexts) ? keyword.text() : keyword;
-    } else if (tested != null && !(tested instanceof Number && written instanceof Number)) {
+    } else if (tested instanceof Number && written instanceof String text) {
+      value = Objects.requireNonNull(Kin.number(text, input.inArithmetic));
+    } else if (tested != null && !(tested instanceof Number)) {
       value = tested;
     }
+    boolean byValue = inSwitch || tested != null;
+    boolean byType = false;
     for (Input place : places) {
-      check(place, value, excused);
+      byValue |= place.tests.stream().anyMatch(test -> test.test(written));
+      byType |= place.testedTypes.contains(Inputs.typeOf(written));
     }
-    Object typed = converted(input, wants, value, excused, places);
-    Object whole = partsOf(places, typed, excused);
+    Excuse excuse = new Excuse(value, byValue, byType);
+    places.forEach(place -> check(place, excuse));
+    Object typed = converted(places, wants, excuse);
+    Object whole = partsOf(places, typed, excuse.isAny());
     for (Input.Want want : wants) {
       if (want.use().isExact()
-          && must(want, excused)
+          && must(input, want, excuse)
           && !Ordering.same(whole, typed)
           && !accepts(input, want, whole)) {
         throw twoTypes(wants, want, value);
@@ -115,7 +134,8 @@ final class Reader {
         Type own = Type.ofValues(attribute, beside.source(), false);
         wants.replaceAll(want ->
             want.type().meets(own, Use.MATCHED)
-                ? new Input.Want(own, want.use(), want.must(), want.inTuple(), want.place())
+                ? new Input.Want(
+                    own, want.use(), want.must(), want.inTuple(), want.place(), want.guard())
                 : want);
       }
     }
@@ -126,9 +146,9 @@ final class Reader {
   /** Returns the constant that a value is, of those that the query tests for, or null. */
   private @Nullable Object testedFor(List<Input> places, Object value) {
     for (Input place : places) {
-      Object found = place.isSwitch ? value : spelled(place.switches, value);
-      if (found != null) {
-        return found;
+      Object found = spelled(place.switches, value);
+      if (found != null || place.isSwitch) {
+        return place.isSwitch && (found == null || !(value instanceof String)) ? value : found;
       }
     }
     return null;
@@ -150,15 +170,24 @@ final class Reader {
     return want.type().has(ValueType.STRING) && !want.type().has(ValueType.KEYWORD);
   }
 
-  private static boolean must(Input.Want want, boolean excused) {
-    return want.must() && !(excused && want.place().optional());
+  private static boolean must(Input input, Input.Want want, Excuse excuse) {
+    // A branch's ident that is passed over could be one that its entity was given since the basis.
+    boolean listsEntity =
+        excuse.value() instanceof Keyword ident
+            && !ident.namespace().isEmpty()
+            && input.isConstant()
+            && !input.isStandIn
+            && (want.use() == Use.MATCHED || want.use() == Use.EQUATED)
+            && want.type().has(ValueType.REF)
+            && input.wants.contains(want);
+    return (want.must() || listsEntity) && !excuse.holdsAt(want.place(), want.guard());
   }
 
-  private static void check(Input input, Object value, boolean excused) {
+  private static void check(Input input, Excuse excuse) {
     for (Input.Check check : input.checks) {
       try {
-        if (!(excused && check.place().optional())) {
-          check.test().accept(value);
+        if (!excuse.holdsAt(check.place(), check.guard())) {
+          check.test().accept(excuse.value());
         }
       } catch (VarveException e) {
         throw Syntax.placed(check.place().text(), e);
@@ -166,17 +195,21 @@ final class Reader {
     }
   }
 
-  private Object converted(
-      Input input, List<Input.Want> wants, Object value, boolean excused, List<Input> places) {
+  /** The closest want decides the type, or else the other inputs do. Every want must agree. */
+  private Object converted(List<Input> places, List<Input.Want> wants, Excuse excuse) {
+    Input input = places.getFirst();
+    Object value = excuse.value();
     IdentityHashMap<Input.Want, Object> readings = new IdentityHashMap<>(wants.size());
     IdentityHashMap<Input.Want, VarveException> misfits = new IdentityHashMap<>(0);
-    List<Object> choices = new ArrayList<>(2);
+    Use closest = Use.CHECKED;
+    Object typed = value;
     for (Input.Want want : wants) {
       try {
-        Object reading = reading(input, want, value, must(want, excused));
+        Object reading = reading(input, want, value, must(input, want, excuse));
         readings.put(want, reading);
-        if (want.use() != Use.CHECKED) {
-          choices.add(Conversion.isFound(reading) ? 0 : choices.size(), reading);
+        if (want.use() != Use.CHECKED && (closest == Use.CHECKED || Conversion.isFound(reading))) {
+          closest = want.use();
+          typed = reading;
         }
       } catch (VarveException e) {
         if (!Inputs.isMisfit(e, want.type().has(ValueType.REF) ? ValueType.REF : null)) {
@@ -184,32 +217,41 @@ final class Reader {
         }
         if (Conversion.isUnclear(e)
             && want.use() != Use.DEFAULT
-            && !(excused && want.place().optional())) {
+            && !(excuse.isAny() && want.place().optional())) {
           throw placed(want, e);
         }
         misfits.put(want, e);
       }
     }
-    if (readings.keySet().stream().allMatch(want -> want.use().compareTo(Use.OPERAND) >= 0)) {
-      Object alike = amongInputs(places, value, readings.isEmpty() && !excused, wants, misfits);
-      choices.add(alike.equals(value) ? choices.size() : 0, alike);
+    if (closest.compareTo(Use.OPERAND) >= 0) {
+      boolean fits = misfits.keySet().stream().noneMatch(want -> must(input, want, excuse));
+      Object alike = amongInputs(places, excuse, closest == Use.CHECKED && fits);
+      typed = alike.equals(value) ? typed : alike;
     }
-    VarveException refusal = null;
-    for (Object choice : choices) {
-      VarveException own = null;
-      for (Input.Want want : wants) {
-        Object reading = readings.get(want);
-        if (own == null && !suits(input, want, reading, choice, value, must(want, excused))) {
-          own = reading != null ? twoTypes(wants, want, value) : misfit(wants, want, misfits);
-        }
+    typed = closest.isExact() ? typed : widened(places, typed);
+    for (Input.Want want : wants) {
+      Object reading = readings.get(want);
+      if (!suits(input, want, reading, typed, value, must(input, want, excuse))) {
+        throw reading != null ? twoTypes(wants, want, value) : misfit(wants, want, misfits);
       }
-      if (own == null) {
-        keepFraction(input, wants, value, choice);
-        return choice;
-      }
-      refusal = refusal == null ? own : refusal;
     }
-    throw Objects.requireNonNull(refusal);
+    keepFraction(input, wants, value, typed);
+    return typed;
+  }
+
+  /** Gives numbers that share a variable one type, and keeps a bound from cutting a fraction. */
+  private Object widened(List<Input> places, Object value) {
+    Object wide = value;
+    for (Input input : places) {
+      if (input.matched.size() > 1) {
+        wide = kin(input.matched, true).joinable(wide, input.inArithmetic);
+      } else if (input.inArithmetic
+          && Numbers.isWhole(wide)
+          && kin(input.rivals, true).numbers(true).contains(ValueType.BIGDEC)) {
+        wide = Numbers.decimal((Number) wide);
+      }
+    }
+    return wide;
   }
 
   /** Tells whether a want is content with a choice. Its own reading is null if nothing fitted. */
@@ -223,13 +265,15 @@ final class Reader {
     if (reading == null) {
       return !must || (choice instanceof Entity && accepts(input, want, choice));
     }
-    if (want.use() == Use.CHECKED && !choice.equals(written)) {
-      return Inputs.ifItFits(ValueType.REF, () -> reading(input, want, choice, must)) != null;
+    if (want.use() == Use.CHECKED) {
+      return choice.equals(written)
+          || Inputs.ifItFits(ValueType.REF, () -> reading(input, want, choice, must)) != null;
     }
-    return want.use() == Use.CHECKED
-        || Ordering.same(reading, choice)
-        || (!(Conversion.isFound(reading) && choice instanceof Entity)
-            && accepts(input, want, choice));
+    boolean differs =
+        reading instanceof Number
+            ? Ordering.byValue(reading, choice) != 0
+            : Conversion.isFound(reading) && choice instanceof Entity;
+    return Ordering.same(reading, choice) || (!differs && accepts(input, want, choice));
   }
 
   private Object reading(Input input, Input.Want want, Object value, boolean must) {
@@ -251,27 +295,10 @@ final class Reader {
       return convert.apply(false);
     } catch (VarveException e) {
       Object same = e.code() == ErrorCode.INVALID ? spelled(defaults, value) : null;
-      if (same == null && must) {
-        return convert.apply(true);
-      }
-      // A branch may list an entity by a name that it was given since. A stand-in never does.
-      boolean mayBeRenamed =
-          (same == null ? List.of(input) : defaults)
-              .stream()
-                  .allMatch(one ->
-                      one.isConstant()
-                          && !one.isStandIn
-                          && !one.isSwitch
-                          && one.switches.isEmpty());
-      Object renamed =
-          mayBeRenamed ? Inputs.ifItFits(ValueType.REF, () -> convert.apply(true)) : null;
-      if (renamed != null && Conversion.isFound(renamed)) {
-        return renamed;
-      }
-      if (same == null) {
+      if (same == null && !must) {
         throw e;
       }
-      return same;
+      return same == null ? convert.apply(true) : same;
     }
   }
 
@@ -284,62 +311,57 @@ final class Reader {
             : Ordering.byValue(Nil.unwrap(again), Nil.unwrap(value)) == 0);
   }
 
-  /** Reads a value by the other inputs that it meets. */
-  private Object amongInputs(
-      List<Input> places,
-      Object value,
-      boolean hasToMeet,
-      List<Input.Want> wants,
-      IdentityHashMap<Input.Want, VarveException> misfits) {
+  /** Reads a value by the other inputs, which it has to meet if nothing else gives it a type. */
+  private Object amongInputs(List<Input> places, Excuse excuse, boolean isUntyped) {
+    Object value = excuse.value();
     Object alike = value;
     for (Input input : places) {
-      if (input.linked.isEmpty()) {
+      if (!input.linked.isEmpty()) {
+        alike = kin(input.related, false).alike(alike, input.inArithmetic);
+      }
+      if (!isUntyped || excuse.isAny()) {
         continue;
       }
-      alike = kin(input.related, false).alike(kin(input.matched, false).alike(alike, true), false);
+      if (input.ordered != null
+          && alike instanceof String
+          && kin(input.related, true).misordersNumbers()) {
+        throw input.ordered.refusal(
+            "these texts would have another order as numbers: say which is meant, with bigdec or str");
+      }
       Kin linked = kin(input.linked, true);
-      if (hasToMeet
-          && input.mustMeetLinked
-          && !linked.meets(alike)
-          && !linked.meets(linked.alike(value, false))) {
-        for (Input.Want want : wants) {
-          if (want.must()) {
-            throw placed(want, Objects.requireNonNull(misfits.get(want)));
-          }
+      for (Input.Want link : input.wants) {
+        if (link.isLink()
+            && must(input, link, excuse)
+            && !linked.meets(alike)
+            && !linked.meets(linked.alike(value, false))) {
+          throw link.place()
+              .refusal(
+                  Conversion.describe(value) + " is not of the type of any input that it meets");
         }
-        throw input.wants.stream()
-            .filter(want -> want.isLink() && want.must())
-            .findFirst()
-            .orElseThrow()
-            .place()
-            .refusal(Conversion.describe(value) + " is not of the type of any input that it meets");
       }
     }
     return alike;
   }
 
-  /** No value takes the type of a constant that it is tested for, unless it is that constant. */
+  /** No text takes the type of a constant that it is tested for, unless it is that constant. */
   private Kin kin(Set<Input> inputs, boolean withSwitches) {
-    return kin.computeIfAbsent(
-        inputs,
-        unused -> {
-          Kin all = new Kin();
-          inputs.stream()
-              .filter(input -> withSwitches || !input.isSwitch)
-              .forEach(input -> run.values(input).forEach(all::add));
-          return all;
-        });
+    return (withSwitches ? kinWithSwitches : kin)
+        .computeIfAbsent(
+            inputs,
+            unused -> {
+              Kin all = new Kin();
+              inputs.stream()
+                  .filter(input -> withSwitches || !input.isSwitch)
+                  .forEach(input -> run.values(input).forEach(all::add));
+              return all;
+            });
   }
 
   /** Refuses 8.0 as a long, if division would then drop a fraction that it had kept. */
   private static void keepFraction(
       Input input, List<Input.Want> wants, Object value, Object typed) {
-    boolean hasPoint =
-        value instanceof String text
-            ? text.contains(".")
-            : value instanceof Number && !Numbers.isWhole(value);
     if (input.inArithmetic
-        && hasPoint
+        && Conversion.hasPoint(value)
         && Numbers.isWhole(typed)
         && !wants.isEmpty()
         && wants.getFirst().use() == Use.MATCHED) {
@@ -392,6 +414,10 @@ final class Reader {
   }
 
   private Object partsOf(List<Input> places, Object whole, boolean excused) {
+    if ((whole instanceof Collection || whole instanceof Map)
+        && places.stream().anyMatch(place -> place.isCutOff)) {
+      throw VarveException.invalid("the query reads too deep into it: pass that part by itself");
+    }
     if (places.size() == 1 && places.getFirst().parts.isEmpty()) {
       return whole;
     }

@@ -15,6 +15,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** One use of a rule, with inputs of its own, as if the rule were written out there. */
@@ -80,9 +81,13 @@ final class Scope {
    * What all the scopes of a query share.
    *
    * @param closed the rules that hand no input to their callers, solved once for each way of use
+   * @param clauses counts those of all the scopes, which the typed query may keep in memory
    */
   record Shared(
-      Context context, Obstacles obstacles, Map<List<Object>, Map<Scope, Summary>> closed) {}
+      Context context,
+      Obstacles obstacles,
+      Map<List<Object>, Map<Scope, Summary>> closed,
+      AtomicInteger clauses) {}
 
   private static final int CLAUSE_BYTES = 512;
   private static final Symbol CONSTANT = new Symbol("a constant");
@@ -108,7 +113,7 @@ final class Scope {
         ruleOf(query),
         false,
         new HashMap<>(),
-        new Shared(context, new Obstacles(), new HashMap<>()));
+        new Shared(context, new Obstacles(), new HashMap<>(), new AtomicInteger()));
   }
 
   private Scope(Rule written, boolean optional, Map<Rule, Scope> recursion, Shared shared) {
@@ -120,6 +125,7 @@ final class Scope {
     this.shared = shared;
     typed.required.or(written.required);
     recursion.put(written, this);
+    branches.forEach(branch -> shared.clauses().addAndGet(branch.clauses().size()));
   }
 
   /** Returns the scope of a use in one of its branches. */
@@ -140,7 +146,7 @@ final class Scope {
         });
   }
 
-  /** Returns another use of the same rule, which belongs to no caller. */
+  /** Returns another use of the same rule, with inputs of its own. */
   Scope copy() {
     return new Scope(written, optional, new HashMap<>(), shared);
   }

@@ -144,7 +144,8 @@ record Type(Set<Shape> shapes, Set<Input> from, @Nullable Set<ValueType> tested)
     }
     Set<Input> origins = new LinkedHashSet<>(from);
     origins.addAll(other.from);
-    return new Type(both, origins, tested != null ? tested : other.tested);
+    return new Type(
+        both, origins, tested != null && !narrows(other.tested) ? tested : other.tested);
   }
 
   boolean meets(Type other, Use use) {
@@ -210,12 +211,19 @@ record Type(Set<Shape> shapes, Set<Input> from, @Nullable Set<ValueType> tested)
   /** Returns what is left after a test such as {@code string?}. */
   Type after(Set<ValueType> kinds) {
     return new Type(
-        only(shape -> kindOf(shape) == null || kinds.contains(kindOf(shape))).shapes, from, kinds);
+        only(shape -> kindOf(shape) == null || kinds.contains(kindOf(shape))).shapes,
+        from,
+        narrows(tested) && !narrows(kinds) ? tested : kinds);
   }
 
   /** Leaves out a default that a test of types has kept away, or made one of the other values. */
   Type afterTests() {
-    return tested == null || known().isNone() ? this : known();
+    return narrows(tested) && !known().isNone() ? known() : this;
+  }
+
+  /** Tells whether some tests keep any type away. {@code some?} keeps only nil away. */
+  static boolean narrows(@Nullable Set<ValueType> tested) {
+    return tested != null && tested.size() < ValueType.values().length;
   }
 
   /** Returns the inputs among its shapes. */

@@ -11,6 +11,7 @@ import dev.varve.query.ast.KeptPlan;
 import dev.varve.query.ast.Probe;
 import dev.varve.query.ast.Spellings;
 import dev.varve.query.ast.Syntax;
+import dev.varve.query.totals.Totals;
 import dev.varve.query.value.Aggregate;
 import dev.varve.query.value.Term;
 import java.util.ArrayList;
@@ -35,11 +36,12 @@ import java.util.function.UnaryOperator;
  */
 final class TypeChecker {
   /** A query that grows beyond this many clauses is typed anew for each run. */
-  private static final int MOST_KEPT_CLAUSES = 256;
+  private static final int MOST_KEPT_CLAUSES = 1024;
 
   private final Program query;
   private final Arguments run;
   private final Assumptions assumptions;
+  private final Totals totals;
   private final List<Inference> bodies = new ArrayList<>();
   private final Set<Scope> checked = new HashSet<>();
   private final List<Input> arguments = new ArrayList<>();
@@ -51,25 +53,34 @@ final class TypeChecker {
     this.query = query;
     this.run = run;
     this.assumptions = new Assumptions(run);
+    this.totals =
+        new Totals(
+            new Totals.Query(
+                query.find(),
+                query.body().variables().size(),
+                run.terms(),
+                run.singles(),
+                run.context(),
+                assumptions::named),
+            query.flat());
   }
 
   static TypedQuery check(Program query, Arguments run) {
-    TypeChecker checker = new TypeChecker(query, run);
-    TypedQuery typed = checker.check();
-    if (checker.bodies.stream().mapToInt(body -> body.branch.clauses().size()).sum()
-        <= MOST_KEPT_CLAUSES) {
+    TypedQuery typed = new TypeChecker(query, run).check();
+    if (typed.clauses() <= MOST_KEPT_CLAUSES) {
       query.typed().set(typed);
     }
     return typed;
   }
 
   private TypedQuery check() {
-    Scope top = new Scope(query.flat(), run.context());
+    Scope top = new Scope(totals.body(), run.context());
     List<Inference.Claim> given = new ArrayList<>();
     BitSet bound = new BitSet();
     for (List<Term> terms : run.terms()) {
       int argument = arguments.size();
       arguments.add(Input.table(other -> other.ways(argument)));
+      arguments.getLast().checkRows = totals.checkOf(argument);
       for (int i = 0; i < terms.size(); i++) {
         if (terms.get(i) instanceof Term.Variable variable) {
           given.add(
@@ -87,7 +98,13 @@ final class TypeChecker {
         query.find().columns().stream()
             .map(column -> check(column, main.typeOf(column.variable())))
             .toList();
-    Totals.check(query, run, assumptions);
+    for (Find.Order order : query.find().order()) {
+      if (order.position() >= columns.size()
+          || query.find().columns().get(order.position()) instanceof Find.Plain) {
+        noteOrder(main.typeOf(query.flat().head().get(order.position())), ":order-by");
+      }
+    }
+    totals.check();
     List<Input> inputs = new ArrayList<>(arguments);
     for (Inference body : bodies) {
       inputs.addAll(body.branch.constants().values());
@@ -112,7 +129,9 @@ final class TypeChecker {
                   + ": a data pattern has at most five parts: entity, attribute, value, transaction and added");
         }
         Input.pair(
-            body.typeOf(pattern.at(Probe.A)), body.typeOf(pattern.at(Probe.V)), pattern.source());
+            body.names(pattern.at(Probe.A), pattern, 2),
+            body.typeOf(pattern.at(Probe.V)),
+            pattern.source());
       }
     }
     boolean isBranch = body.scope.branches.size() > 1 && !isNegated;
@@ -168,7 +187,7 @@ final class TypeChecker {
         Meetings.require(claim.type(), own, Use.MATCHED, place);
         own = own.and(claim.type(), Use.MATCHED);
         boolean mayName = Meetings.mayName(given, own) || Meetings.mayName(own, given);
-        if (out.isEmpty() || (mayName && given.tested() == null)) {
+        if (out.isEmpty() || (mayName && !Type.narrows(given.tested()))) {
           Meetings.require(own, given, Use.MATCHED, place);
         }
         if (place.optional()
@@ -224,12 +243,22 @@ final class TypeChecker {
         takeOnly(
             type, Signature.Parameter.NUMBER, "number?", new Input.Place(aggregated.text(), false));
       }
+      if (aggregated.function() == Aggregate.MIN || aggregated.function() == Aggregate.MAX) {
+        noteOrder(type, aggregated.text());
+      }
       boolean collects = aggregated.count() != null || aggregated.function() == Aggregate.DISTINCT;
       return !aggregated.function().keepsValues()
           ? Type.NONE
           : collects ? Type.of(new Type.Many(type, false)) : type;
     }
     return type;
+  }
+
+  /** Values of all types have an order in an answer, so a default need not fit. */
+  private static void noteOrder(Type type, String text) {
+    if (type.known().isNone()) {
+      Meetings.order(type, text);
+    }
   }
 
   private static void takeOnly(
@@ -260,7 +289,7 @@ final class TypeChecker {
           rewritten(body, written.head(), written.variables(), term -> term));
       typed.put(body.scope.typed.bodies.getLast(), body);
     }
-    List<Symbol> variables = new ArrayList<>(query.flat().variables());
+    List<Symbol> variables = new ArrayList<>(totals.body().variables());
     List<Term.Variable> head = new ArrayList<>();
     Map<Integer, Term.Variable> asWritten = new HashMap<>();
     for (Term.Variable variable : query.flat().head()) {
@@ -299,7 +328,9 @@ final class TypeChecker {
         varyingBodies,
         spellings,
         columns,
+        totals.watches(),
         assumptions.all(),
+        main.scope.shared.clauses().get(),
         new KeptPlan());
   }
 
@@ -334,6 +365,7 @@ final class TypeChecker {
               Symbol source = table == null ? pattern.source() : new Symbol("$ " + tables.size());
               if (table != null) {
                 tables.put(source, table);
+                table.checkRows = totals.checkOf(pattern.text());
               }
               yield new Clause.Pattern(pattern.text(), source, pattern.terms());
             }
@@ -357,10 +389,8 @@ final class TypeChecker {
     Input.Want sole = constant.types.size() == 1 ? constant.types.getFirst() : null;
     // Nearly every pattern names its attribute, and its typing rests on that name already.
     if (sole != null
-        && sole.must()
         && sole.use() == Use.MATCHED
-        && constant.wants.size() == 1
-        && constant.tests.isEmpty()
+        && constant.isPlain()
         && written instanceof Keyword
         && sole.type().shapes().size() == 1
         && sole.type().shapes().iterator().next() instanceof Type.Ref(Symbol source, Type.Role role)

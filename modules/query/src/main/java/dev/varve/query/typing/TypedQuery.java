@@ -9,6 +9,7 @@ import dev.varve.query.ast.Clause;
 import dev.varve.query.ast.KeptPlan;
 import dev.varve.query.ast.Source;
 import dev.varve.query.ast.Spellings;
+import dev.varve.query.result.Watch;
 import dev.varve.query.value.Term;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -27,6 +28,7 @@ import java.util.stream.Stream;
  * @param tables the list of tuples of each pattern that reads one, by a name of its own
  * @param constants those whose conversion differs from run to run, by identity
  * @param varying the bodies that have such constants
+ * @param clauses how many were typed, counting each use of a rule
  */
 public record TypedQuery(
     Body body,
@@ -38,7 +40,9 @@ public record TypedQuery(
     List<Body> varying,
     Spellings spellings,
     List<Type> columns,
+    List<Watch> watches,
     List<Assumptions.Assumption> assumptions,
+    int clauses,
     KeptPlan plan) {
 
   /** Types a query, unless it was last typed for a run like this one. */

@@ -213,6 +213,11 @@ record Filters(Draft draft, Inputs inputs, Function<String, Variable> stored, bo
     return "[%s %s %s] [_ %s %s]".formatted(entity, both[1], first, both[3], again);
   }
 
+  /** An order refuses a default that does not fit, unless a test keeps it away. */
+  private static String onlyNumbers(Variable v) {
+    return v.origin() == Origin.DEFAULT ? " [(number? " + v + ")]" : "";
+  }
+
   /** Returns a test of a mixed variable, which looks at the values of one of its types. */
   String mixed(Variable v) {
     String type = draft.pick(v.types());
@@ -239,7 +244,7 @@ record Filters(Draft draft, Inputs inputs, Function<String, Variable> stored, bo
     }
     if (type.equals("long")) {
       return draft.percent(50)
-          ? inputs.routed(() -> edn).in(compared(v, draft.oneOf("<", ">=", "==")))
+          ? inputs.routed(() -> edn).in(compared(v, draft.oneOf("<", ">=", "=="))) + onlyNumbers(v)
           : draft.remedied(
               kind,
               isAmongEntities ? compared(v, test).replace("@", edn) : null,
@@ -255,7 +260,7 @@ record Filters(Draft draft, Inputs inputs, Function<String, Variable> stored, bo
     }
     return switch (type) {
       case "string" -> "[(clojure.string/starts-with? " + v + " \"n\")]";
-      case "bigdec" -> draft.oneOf("[(pos? " + v + ")]", "[(< " + v + " 2.5M)]");
+      case "bigdec" -> draft.oneOf("[(pos? " + v + ")]", "[(< " + v + " 2.5M)]" + onlyNumbers(v));
       default ->
           Claims.isTuple(type)
               ? "[(%s %s %s)]".formatted(test, v, stored.apply(type))

@@ -165,6 +165,10 @@ record Inputs(Draft draft, Facts facts) {
 
   /** Returns clauses that give a second variable the values of the first. */
   String passedOn(String from, String to) {
+    return passedOn(from, to, "F F");
+  }
+
+  String passedOn(String from, String to, String members) {
     String between = draft.variable();
     String clauses =
         draft
@@ -173,7 +177,7 @@ record Inputs(Draft draft, Facts facts) {
                 "[(identity F) T]",
                 "[(tuple F true) B] [(first B) T]",
                 "[(tuple true F) B] [(untuple B) [_ T]]",
-                "[(vector F F) [T ...]]",
+                "[(vector " + members + ") [T ...]]",
                 "[(list true F) B] [(second B) T]")
             .replace("F", from)
             .replace("T", to)

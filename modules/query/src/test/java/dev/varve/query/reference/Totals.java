@@ -31,7 +31,8 @@ final class Totals {
     String amount = isCareless && draft.percent(60) ? eitherAmount(claim) : amount(claim);
     while (draft.percent(35)) {
       String next = draft.variable();
-      draft.add(inputs.passedOn(amount, next));
+      // A list that has the amount twice has two amounts.
+      draft.add(inputs.passedOn(amount, next, "F"));
       amount = next;
     }
     if (!isMixed && draft.percent(35)) {

@@ -1,0 +1,142 @@
+package dev.varve.query.totals;
+
+import dev.varve.model.Symbol;
+import dev.varve.query.ast.Binding;
+import dev.varve.query.ast.Body;
+import dev.varve.query.ast.Builtin;
+import dev.varve.query.ast.Clause;
+import dev.varve.query.ast.Syntax;
+import dev.varve.query.value.Term;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A body as one use reaches it, with what a {@link Trace} has found and changed in it. */
+final class Frame {
+  /** A term, in the outermost body that knows it. */
+  record Found(Frame frame, Term term) {
+    boolean isInQuery() {
+      return frame.caller == null;
+    }
+  }
+
+  private static final Symbol SOURCE = new Symbol("?source");
+
+  final Body written;
+
+  /** These two are null for the query's own body. */
+  final Clause.@Nullable Use use;
+
+  final @Nullable Frame caller;
+  final List<Clause> clauses;
+
+  /** Two rows have their value from one source if they agree on these, and on the marks. */
+  final Set<Term.Variable> source = new LinkedHashSet<>();
+
+  final Set<Object> marks = new LinkedHashSet<>();
+
+  /** The parameters whose values the caller has to follow. */
+  final Set<Trace.Step> asks = new LinkedHashSet<>();
+
+  final Map<Trace.Step, Trace.Origin> followed = new HashMap<>();
+
+  /** The places of the uses whose arguments are being followed. */
+  final Set<Integer> asking = new HashSet<>();
+
+  /** The source that a use of the same recursion gives. */
+  Term.@Nullable Variable recurring;
+
+  private final List<Symbol> variables;
+
+  Frame(Body written, Clause.@Nullable Use use, @Nullable Frame caller) {
+    this.written = written;
+    this.use = use;
+    this.caller = caller;
+    this.clauses = new ArrayList<>(written.clauses());
+    this.variables = new ArrayList<>(written.variables());
+  }
+
+  Found outermost(Term term) {
+    int place = written.head().indexOf(term);
+    Term arg = place < 0 || use == null ? Term.Blank.BLANK : use.args().get(place);
+    return caller == null || arg instanceof Term.Blank
+        ? new Found(this, term)
+        : caller.outermost(arg);
+  }
+
+  void keep(Term term) {
+    if (term instanceof Term.Variable variable) {
+      source.add(variable);
+    } else {
+      marks.add(term);
+    }
+  }
+
+  Term.Variable newSource() {
+    variables.add(SOURCE);
+    return new Term.Variable(SOURCE, variables.size() - 1);
+  }
+
+  /** Returns the constant that the body gives to a parameter, if it grounds one. */
+  @Nullable Object label(int place) {
+    for (Clause clause : clauses) {
+      if (written.head().get(place).equals(copy(clause))
+          && ((Clause.Call) clause).args().getFirst() instanceof Term.Constant(Object label)) {
+        return label;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the term to which a clause passes its argument on unchanged, if it does. */
+  static @Nullable Term copy(Clause clause) {
+    return clause instanceof Clause.Call call
+            && call.function().name().equals("ground")
+            && call.binding() instanceof Binding.Scalar(Term copy)
+        ? copy
+        : null;
+  }
+
+  Body body() {
+    return new Body(written.head(), List.copyOf(clauses), List.copyOf(variables));
+  }
+
+  /**
+   * Returns the body with its source as one more parameter. A recursion hands the source of its
+   * first value on, since it would never end if each round made a new one.
+   */
+  Body givingSource(long label) {
+    Term.Variable given = recurring != null ? recurring : newSource();
+    if (recurring == null) {
+      Builtin joined =
+          new Builtin(
+              "source",
+              0,
+              Integer.MAX_VALUE,
+              false,
+              args -> {
+                List<@Nullable Object> all = args.values();
+                all.add(label);
+                return Collections.<@Nullable Object>unmodifiableList(all);
+              });
+      clauses.add(
+          new Clause.Call(
+              "the source of a total's value",
+              Syntax.DEFAULT_SOURCE,
+              joined,
+              List.copyOf(source),
+              new Binding.Scalar(given)));
+    }
+    return new Body(
+        Stream.concat(written.head().stream(), Stream.of(given)).toList(),
+        List.copyOf(clauses),
+        List.copyOf(variables));
+  }
+}

@@ -1,0 +1,205 @@
+package dev.varve.query.totals;
+
+import dev.varve.model.Attribute;
+import dev.varve.model.Symbol;
+import dev.varve.model.VarveException;
+import dev.varve.query.ast.Body;
+import dev.varve.query.ast.Context;
+import dev.varve.query.ast.Find;
+import dev.varve.query.result.Watch;
+import dev.varve.query.value.Term;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what a query's totals need. Rows are a set of the variables of {@code :find} and {@code
+ * :with}, so a total is right only if those rows and the sources of its values go one to one. A
+ * stored value's entity has to be among the variables. The rest is left to a {@link Watch}.
+ */
+public final class Totals {
+  /**
+   * What is known of a query before it is typed.
+   *
+   * @param written how many of the body's variables the caller can name
+   * @param arguments the terms of each
+   * @param singles the variables that are given a single value
+   */
+  public record Query(
+      Find find,
+      int written,
+      List<List<Term>> arguments,
+      BitSet singles,
+      Context context,
+      BiFunction<Symbol, Object, @Nullable Attribute> attributes) {
+    boolean isApart(Term term) {
+      return term instanceof Term.Variable variable
+          && (singles.get(variable.slot()) || find.variables().contains(variable));
+    }
+
+    List<Term.Variable> groups() {
+      return find.columns().stream()
+          .filter(column -> !(column instanceof Find.Aggregated))
+          .map(Find.Column::variable)
+          .toList();
+    }
+
+    boolean aggregatesSeveral() {
+      return find.columns().stream()
+              .filter(Find.Aggregated.class::isInstance)
+              .map(Find.Column::variable)
+              .distinct()
+              .count()
+          > 1;
+    }
+  }
+
+  private final Query query;
+  private final List<Watch> watches = new ArrayList<>();
+  private final Map<Object, Consumer<List<Object>>> givenRows = new HashMap<>();
+  private final Map<Find.Aggregated, Trace> lacking = new LinkedHashMap<>();
+  private Body body;
+
+  public Totals(Query query, Body body) {
+    this.query = query;
+    this.body = body;
+    Set<Term> done = new LinkedHashSet<>();
+    for (Find.Column column : query.find().columns()) {
+      if (column instanceof Find.Aggregated total
+          && total.function().isTotal()
+          && done.add(total.variable())) {
+        add(total);
+      }
+    }
+  }
+
+  /** Returns the body to run, whose rules also give the sources of their values. */
+  public Body body() {
+    return body;
+  }
+
+  public List<Watch> watches() {
+    return List.copyOf(watches);
+  }
+
+  /**
+   * Returns the check of some given rows once they are converted, or null if no total takes them.
+   *
+   * @param rows the place of an argument, or the text of a pattern that reads a list of tuples
+   */
+  public @Nullable Consumer<List<Object>> checkOf(Object rows) {
+    return givenRows.get(rows);
+  }
+
+  /** Throws if the text shows that a total would lose values. */
+  public void check() {
+    for (Map.Entry<Find.Aggregated, Trace> first : lacking.entrySet()) {
+      throw VarveException.invalid(loses(first.getKey(), remedy(List.copyOf(lacking.values()))));
+    }
+  }
+
+  static String loses(Find.Aggregated total, String remedy) {
+    return total.text() + " would count equal values once: " + remedy;
+  }
+
+  private void add(Find.Aggregated total) {
+    // With its own variable in :with, it is the total of the distinct values.
+    boolean ofDistinct = query.find().with().contains(total.variable());
+    if (ofDistinct && !query.aggregatesSeveral()) {
+      return;
+    }
+    Trace ofFacts = new Trace(query, body, total, ofDistinct, false);
+    Trace trace = ofFacts.isStored() ? ofFacts : new Trace(query, body, total, ofDistinct, true);
+    body = trace.body();
+    BitSet head = Term.slots(query.find().variables());
+    if (!ofDistinct) {
+      trace.givenRows.forEach(
+          (rows, columns) -> givenRows.put(rows, Repeats.ofRows(total, columns)));
+      if (trace.isLacking()) {
+        lacking.put(total, trace);
+      }
+      watch(head, Term.slots(trace.source()), loses(total, remedy(List.of(trace))));
+    }
+    BitSet source = Term.slots(trace.source());
+    source.or(Term.slots(query.groups()));
+    source.set(total.variable().slot());
+    String repeats = total.text() + " would count one value several times";
+    if (query.aggregatesSeveral() && !trace.source().isEmpty()) {
+      String with =
+          String.join(
+              " ",
+              trace.named(
+                  term -> !query.groups().contains(term) && !term.equals(total.variable())));
+      watch(
+          source,
+          head,
+          repeats
+              + ", for the rows of another aggregate: ask for it in a query of its own, with "
+              + (with.isEmpty() ? "no :with" : ":with " + with));
+    } else if (trace.uneven != null) {
+      // A variable of :with that no source needs asks for the value once for each of its own.
+      query.find().with().stream()
+          .filter(one -> !trace.required.contains(one))
+          .forEach(one -> source.set(one.slot()));
+      watch(source, head, repeats + ": " + oneEntity(trace.uneven));
+    }
+  }
+
+  private void watch(BitSet key, BitSet rest, String refusal) {
+    BitSet open = (BitSet) rest.clone();
+    open.andNot(key);
+    open.andNot(query.singles());
+    if (!open.isEmpty()) {
+      watches.add(new Watch(key, open, query.singles(), refusal));
+    }
+  }
+
+  private String remedy(List<Trace> traces) {
+    Set<String> steps = new LinkedHashSet<>();
+    Set<String> with = new LinkedHashSet<>();
+    query.find().with().forEach(one -> with.add(one.name().text()));
+    for (Trace trace : traces) {
+      if (trace.merging != null && trace.missing.isEmpty()) {
+        return oneEntity(trace.merging);
+      }
+      steps.addAll(trace.steps);
+      with.addAll(trace.missing);
+      with.addAll(trace.named(term -> !query.isApart(term)));
+      if (trace.missing.isEmpty()) {
+        trace
+            .unnamed()
+            .forEach((name, step) -> {
+              steps.add(step);
+              with.add(name);
+            });
+      }
+    }
+    String otherwise =
+        traces.stream()
+            .flatMap(trace -> Stream.ofNullable(trace.picked))
+            .map(column ->
+                "to take each given row just once, put " + column + " in :with. Otherwise ")
+            .findFirst()
+            .orElse("");
+    return otherwise
+        + steps.stream().map(step -> step + ", and ").collect(Collectors.joining())
+        + "write :with "
+        + String.join(" ", with);
+  }
+
+  private static String oneEntity(String clause) {
+    return "have "
+        + clause
+        + " bind one variable to each entity, read the value from that, and put it in :with";
+  }
+}

@@ -1,0 +1,591 @@
+package dev.varve.query.totals;
+
+import dev.varve.model.Attribute;
+import dev.varve.model.BuiltIns;
+import dev.varve.query.ast.Body;
+import dev.varve.query.ast.Clause;
+import dev.varve.query.ast.Find;
+import dev.varve.query.ast.Obstacles;
+import dev.varve.query.ast.Probe;
+import dev.varve.query.ast.Rule;
+import dev.varve.query.ast.Source;
+import dev.varve.query.ast.Syntax;
+import dev.varve.query.value.Term;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows one total's variable back to the facts, slots, branches and given rows that its value is
+ * made of. It ends with the variables that name such a source. Where a rule does not show its
+ * source, the rule is replaced by one that has it as a further parameter.
+ */
+final class Trace {
+  /** How a variable's value reaches the total. */
+  enum Way {
+    UNCHANGED,
+    /** A function takes it, and so may make one number of two values. */
+    IN_CALL,
+    /** It picks a constant or a given row, as a claim's status picks its fee. */
+    PICKS
+  }
+
+  record Step(Term term, Way way) {}
+
+  /**
+   * What lies behind a value.
+   *
+   * @param entities those of its facts, each in the outermost body that knows it
+   * @param stored whether a fact does, in every branch
+   */
+  record Origin(Set<Term> entities, boolean stored) {
+    static final Origin GIVEN = new Origin(Set.of(), false);
+    static final Origin STORED = new Origin(Set.of(), true);
+
+    Origin and(Origin other) {
+      Set<Term> all = new HashSet<>(entities);
+      all.addAll(other.entities);
+      return new Origin(all, stored || other.stored);
+    }
+  }
+
+  private record Branch(Frame frame, Origin origin) {}
+
+  /** A rule that gives its source, and the parameters that name it without that, if any do. */
+  private static final class Traced {
+    final Rule rule;
+    @Nullable Set<Integer> shownBy;
+
+    Traced(Rule written) {
+      rule = new Rule(written.name, new Obstacles());
+      rule.required.or(written.required);
+    }
+  }
+
+  /** What the text lacks: names for {@code :with}, and what it takes to bind them. */
+  final Set<String> missing = new LinkedHashSet<>();
+
+  final Set<String> steps = new LinkedHashSet<>();
+
+  /** The variables of the query that some branch needs. */
+  final Set<Term> required = new LinkedHashSet<>();
+
+  /** The terms of given rows, by the key that {@link Totals#checkOf} takes. */
+  final Map<Object, List<Term>> givenRows = new HashMap<>();
+
+  /** A clause that gives the values of different entities in turn. */
+  @Nullable String merging;
+
+  /** A clause of which one branch reads more entities than another. */
+  @Nullable String uneven;
+
+  /** The column of a given row that several facts may pick. */
+  @Nullable String picked;
+
+  private final Totals.Query query;
+  private final Find.Aggregated total;
+  private final boolean ofDistinct;
+  private final boolean picks;
+  private final Frame top;
+  private final Origin origin;
+  private final Map<List<Object>, Traced> rules = new HashMap<>();
+  private final Map<List<Object>, List<Branch>> visits = new HashMap<>();
+  private final Map<Set<Object>, Long> labels = new HashMap<>();
+  private final Map<Term, String> branching = new HashMap<>();
+
+  /**
+   * Follows the value.
+   *
+   * @param picks whether it may have no fact behind it, and so counts once for whatever picks it
+   */
+  Trace(Totals.Query query, Body body, Find.Aggregated total, boolean ofDistinct, boolean picks) {
+    this.query = query;
+    this.total = total;
+    this.ofDistinct = ofDistinct;
+    this.picks = picks;
+    this.top = new Frame(body, null, null);
+    this.origin = orAnyMatch(top, follow(top, total.variable(), Way.UNCHANGED));
+  }
+
+  boolean isStored() {
+    return origin.stored();
+  }
+
+  boolean isLacking() {
+    return !missing.isEmpty() || merging != null;
+  }
+
+  Body body() {
+    return top.body();
+  }
+
+  List<Term.Variable> source() {
+    return List.copyOf(top.source);
+  }
+
+  /** Returns some of the variables that name the source, as far as the caller can write them. */
+  List<String> named(Predicate<Term> which) {
+    return Stream.concat(required.stream(), top.source.stream())
+        .filter(term ->
+            isNamed(term)
+                && which.test(term)
+                && !query.singles().get(((Term.Variable) term).slot()))
+        .map(term -> ((Term.Variable) term).name().text())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns a name for each of the others, with what it takes to bind that. */
+  Map<String, String> unnamed() {
+    Map<String, String> all = new LinkedHashMap<>();
+    for (Term.Variable one : top.source.stream().filter(one -> !isNamed(one)).toList()) {
+      String name =
+          branching.containsKey(one)
+              ? "?label" + (all.isEmpty() ? "" : all.size())
+              : one.name().text();
+      all.put(
+          name,
+          branching.containsKey(one)
+              ? "have "
+                  + branching.get(one)
+                  + " give what tells its values apart as "
+                  + name
+                  + ", such as a label that each branch grounds"
+              : "have the rule that binds " + name + " give it");
+    }
+    return all;
+  }
+
+  private boolean isNamed(Term term) {
+    return term instanceof Term.Variable variable && variable.slot() < query.written();
+  }
+
+  private Origin follow(Frame frame, Term term, Way way) {
+    if (!(term instanceof Term.Variable value)) {
+      return Origin.GIVEN;
+    }
+    Origin known = frame.followed.putIfAbsent(new Step(value, way), Origin.GIVEN);
+    if (known != null) {
+      return known;
+    }
+    query.context().budget().work(frame.clauses.size());
+    // Of several clauses that share the value, one says whose it is, and the others only test it.
+    Clause.Pattern fact =
+        facts(frame)
+            .filter(one -> one.terms().lastIndexOf(value) > Probe.E)
+            .min(Comparator.comparingInt(one -> doubt(frame, one, value)))
+            .orElse(null);
+    Origin found =
+        fact == null || doubt(frame, fact, value) > 0 ? made(frame, value, way) : Origin.GIVEN;
+    if (fact != null && !found.stored()) {
+      found = found.and(fact(frame, fact, value, way));
+    }
+    boolean isEntity =
+        !found.stored() && facts(frame).anyMatch(one -> one.at(Probe.E).equals(value));
+    if (isEntity) {
+      frame.keep(value);
+    } else if (!found.stored()) {
+      found = found.and(given(frame, value));
+    }
+    if (!found.stored()
+        && !(isEntity && way == Way.PICKS)
+        && frame.written.head().contains(value)) {
+      frame.asks.add(new Step(value, way));
+    }
+    found = isEntity ? found.and(Origin.STORED) : found;
+    frame.followed.put(new Step(value, way), found);
+    return found;
+  }
+
+  /**
+   * Ranks a pattern by its entity: counted, any other, one to a group, a blank, or a single one.
+   */
+  private int doubt(Frame frame, Clause.Pattern fact, Term value) {
+    Frame.Found entity = frame.outermost(fact.at(Probe.E));
+    boolean isGroup = entity.isInQuery() && query.groups().contains(entity.term());
+    boolean isCounted = entity.isInQuery() && query.find().variables().contains(entity.term());
+    Attribute attribute = isGroup ? attribute(frame, fact) : null;
+    int rank;
+    if (attribute != null && !attribute.many()) {
+      rank = 2;
+    } else if (isCounted) {
+      rank = 0;
+    } else {
+      rank =
+          isApart(entity) || entity.term() instanceof Term.Constant
+              ? 4
+              : entity.term() instanceof Term.Blank ? 3 : 1;
+    }
+    return (fact.at(Probe.V).equals(value) ? 0 : 10) + 2 * rank + (isHistory(fact) ? 1 : 0);
+  }
+
+  private Origin fact(Frame frame, Clause.Pattern fact, Term.Variable value, Way way) {
+    Attribute attribute = attribute(frame, fact);
+    boolean isValue = fact.at(Probe.V).equals(value);
+    if (way == Way.PICKS
+        && isValue
+        && attribute != null
+        && attribute.isUnique()
+        && !isHistory(fact)) {
+      frame.keep(value);
+      return Origin.STORED;
+    }
+    boolean inText = isValue && way != Way.PICKS;
+    Term entity = fact.at(Probe.E);
+    frame.marks.add(fact.source());
+    Term owner = keep(frame, fact, entity, "entity", inText || entity instanceof Term.Blank);
+    keep(frame, fact, fact.at(Probe.A), "attribute", inText);
+    if (isHistory(fact)) {
+      keep(frame, fact, fact.at(Probe.TX), "transaction", inText);
+    }
+    if ((way != Way.UNCHANGED || !isValue)
+        && (attribute == null || attribute.many() || isHistory(fact))) {
+      keep(frame, fact, fact.at(Probe.V), "value", inText && attribute != null && attribute.many());
+    }
+    // A name or a transaction's time belongs to whichever facts lead to it.
+    if (attribute != null
+        && (attribute.id() == BuiltIns.IDENT || attribute.id() == BuiltIns.TX_INSTANT)
+        && (query.aggregatesSeveral() || !isInWith(frame, entity))) {
+      follow(frame, entity, Way.PICKS);
+    }
+    return inText ? new Origin(Set.of(owner), true) : Origin.STORED;
+  }
+
+  /** Follows the calls and the rules that bind a variable. */
+  private Origin made(Frame frame, Term.Variable value, Way way) {
+    Origin found = Origin.GIVEN;
+    for (int i = 0; i < frame.written.clauses().size(); i++) {
+      Clause clause = frame.written.clauses().get(i);
+      if (clause instanceof Clause.Call call && call.binds().get(value.slot())) {
+        found = found.and(call(frame, i, call, way));
+      } else if (clause instanceof Clause.Use use
+          && !use.negated()
+          && use.args().contains(value)
+          && !frame.asking.contains(i)) {
+        found = found.and(use(frame, i, use.args().indexOf(value), way));
+      }
+    }
+    return found;
+  }
+
+  private Origin call(Frame frame, int index, Clause.Call call, Way way) {
+    Way inner = way == Way.UNCHANGED && Frame.copy(call) == null ? Way.IN_CALL : way;
+    // What two branches compute is two values, even from one fact.
+    frame.marks.add(frame);
+    Origin found = Origin.GIVEN;
+    if (call.function().name().startsWith("get-")) {
+      boolean inText = way != Way.PICKS;
+      Term owner = keep(frame, call, call.args().get(1), "entity", inText);
+      call.attributes().forEach(one -> keep(frame, call, one, "attribute", inText));
+      found = inText ? new Origin(Set.of(owner), true) : Origin.STORED;
+    }
+    int first = found.stored() ? 2 + call.attributes().size() : 0;
+    for (Term arg : call.args().subList(first, call.args().size())) {
+      found = found.and(follow(frame, arg, inner));
+    }
+    if (Objects.requireNonNull(call.binding()).isSingle()) {
+      return found;
+    }
+    merging = found.entities().size() > 1 ? call.text() : merging;
+    if (way != Way.PICKS && !ofDistinct) {
+      frame.clauses.set(index, Repeats.ofMembers(total, call));
+    }
+    return found.and(row(frame, call.binding().terms(), !found.stored()));
+  }
+
+  /** Follows the lists of tuples and the arguments that bind a variable. */
+  private Origin given(Frame frame, Term.Variable value) {
+    Map<Object, List<Term>> rows = new LinkedHashMap<>();
+    for (Clause clause : frame.clauses) {
+      if (clause instanceof Clause.Pattern pattern && source(pattern) instanceof Source.Tuples) {
+        rows.put(pattern.text(), pattern.terms());
+      }
+    }
+    for (int i = 0; frame.caller == null && i < query.arguments().size(); i++) {
+      rows.put(i, query.singles().get(value.slot()) ? List.of() : query.arguments().get(i));
+    }
+    rows.values().removeIf(terms -> !terms.contains(value));
+    Origin found = Origin.GIVEN;
+    for (Map.Entry<Object, List<Term>> each : rows.entrySet()) {
+      frame.marks.add(each.getKey());
+      frame.keep(value);
+      if (isTaken(frame, value)) {
+        givenRows.put(each.getKey(), each.getValue());
+        found = found.and(row(frame, each.getValue(), true));
+      }
+    }
+    return found;
+  }
+
+  /** Notes that the columns of a row tell it from the others. */
+  private Origin row(Frame frame, List<Term> columns, boolean isGiven) {
+    Origin found = Origin.GIVEN;
+    for (Term column : columns.stream().filter(Term.Variable.class::isInstance).toList()) {
+      if (!picks || !isGiven || isTaken(frame, column)) {
+        frame.keep(column);
+        continue;
+      }
+      Origin own = pick(frame, column);
+      for (Clause clause : own.stored() ? List.<Clause>of() : frame.written.clauses()) {
+        if (clause instanceof Clause.Call test
+            && test.binding() == null
+            && test.args().contains(column)) {
+          for (Term other : test.args().stream().filter(arg -> !columns.contains(arg)).toList()) {
+            own = own.and(pick(frame, other));
+          }
+        }
+      }
+      if (frame.source.contains(column) || !own.stored()) {
+        frame.keep(column);
+      } else if (frame.caller == null) {
+        picked = ((Term.Variable) column).name().text();
+      }
+      found = found.and(own);
+    }
+    return found;
+  }
+
+  /** Tells whether a variable is a part of the value, and does more than pick it. */
+  private static boolean isTaken(Frame frame, Term term) {
+    return Stream.of(Way.UNCHANGED, Way.IN_CALL)
+        .anyMatch(way -> frame.followed.containsKey(new Step(term, way)));
+  }
+
+  /** A variable in {@code :with} says that the value counts once for each of its own. */
+  private Origin pick(Frame frame, Term term) {
+    if (!isInWith(frame, term)) {
+      return follow(frame, term, Way.PICKS);
+    }
+    frame.keep(term);
+    return Origin.STORED;
+  }
+
+  /** If nothing says what a given value counts for, any entity of its body may be meant. */
+  private Origin orAnyMatch(Frame frame, Origin found) {
+    if (picks && !found.stored() && query.find().with().isEmpty()) {
+      for (Clause.Pattern fact : facts(frame).toList()) {
+        keep(frame, fact, fact.at(Probe.E), "entity", fact.at(Probe.E) instanceof Term.Blank);
+      }
+    }
+    return found;
+  }
+
+  private Origin use(Frame frame, int index, int place, Way way) {
+    Clause.Use now = (Clause.Use) frame.clauses.get(index);
+    // A rule of a recursion that is still being followed has no bodies yet, and gives one source.
+    boolean isOpen = now.rule().bodies.isEmpty();
+    Clause.Use use = isOpen ? (Clause.Use) frame.written.clauses().get(index) : now;
+    if (use.rule().bodies.isEmpty()) {
+      return Origin.STORED;
+    }
+    List<Object> key = List.of(use.rule(), place, way);
+    boolean isFirst = !rules.containsKey(key);
+    Traced traced = rules.computeIfAbsent(key, unused -> new Traced(use.rule()));
+    List<Branch> branches = branches(frame, use, key, place, way);
+    if (isFirst) {
+      List<Frame> frames = branches.stream().map(Branch::frame).toList();
+      traced.shownBy = shownBy(frames);
+      for (Frame each : frames) {
+        traced.rule.bodies.add(
+            each.givingSource(labels.computeIfAbsent(each.marks, unused -> (long) labels.size())));
+      }
+    }
+    if (!isOpen) {
+      keepSource(frame, index, use, traced, branches);
+    }
+    frame.asking.add(index);
+    Origin found = inTurn(frame, use, branches);
+    frame.asking.remove(index);
+    return found;
+  }
+
+  private void keepSource(
+      Frame frame, int index, Clause.Use use, Traced traced, List<Branch> branches) {
+    Set<Integer> shownBy = traced.shownBy;
+    if (shownBy != null
+        && shownBy.stream().noneMatch(i -> use.args().get(i) instanceof Term.Blank)) {
+      shownBy.forEach(i -> frame.keep(use.args().get(i)));
+      frame.marks.addAll(
+          branches.stream().flatMap(branch -> branch.frame().marks.stream()).toList());
+    } else {
+      Term.Variable source = frame.newSource();
+      frame.clauses.set(
+          index,
+          new Clause.Use(
+              use.text(),
+              traced.rule,
+              Stream.concat(use.args().stream(), Stream.of(source)).toList(),
+              false));
+      frame.keep(source);
+      if (frame.use == null) {
+        branching.put(source, use.text());
+      } else if (frame.recurring == null
+          && Rule.reachableFrom(List.of(use)).contains(frame.use.rule())) {
+        frame.recurring = source;
+      }
+    }
+  }
+
+  /** Follows each body. A recursion ends once its parameters stand for nothing new. */
+  private List<Branch> branches(Frame frame, Clause.Use use, List<Object> key, int place, Way way) {
+    List<Object> visit = new ArrayList<>(key);
+    for (Term arg : use.args()) {
+      Frame.Found found = frame.outermost(arg);
+      visit.add(
+          found.isInQuery() || found.term() instanceof Term.Constant
+              ? found.term()
+              : Term.Blank.BLANK);
+    }
+    List<Branch> branches = new ArrayList<>();
+    List<Branch> known = visits.putIfAbsent(visit, branches);
+    for (Body body : known == null ? use.rule().bodies : List.<Body>of()) {
+      Frame inner = new Frame(body, use, frame);
+      Origin found = follow(inner, body.head().get(place), way);
+      if (picks && !found.stored() && !inner.marks.isEmpty()) {
+        for (Term other : body.head()) {
+          found = isTaken(inner, other) ? found : found.and(pick(inner, other));
+        }
+        found = orAnyMatch(inner, found);
+      }
+      branches.add(new Branch(inner, found));
+    }
+    return List.copyOf(known == null ? branches : known);
+  }
+
+  /** Two branches that read different entities give one row if the two values are equal. */
+  private Origin inTurn(Frame frame, Clause.Use use, List<Branch> branches) {
+    Set<Term> all = new HashSet<>();
+    boolean stored = true;
+    for (Branch branch : branches) {
+      Origin own = branch.origin();
+      for (Step ask : branch.frame().asks) {
+        Term arg = use.args().get(branch.frame().written.head().indexOf(ask.term()));
+        own = own.and(ask.way() == Way.PICKS ? pick(frame, arg) : follow(frame, arg, ask.way()));
+      }
+      if (!all.containsAll(own.entities()) && !own.entities().containsAll(all)) {
+        merging = use.text();
+      } else if (!all.isEmpty() && !own.entities().isEmpty() && !all.equals(own.entities())) {
+        uneven = use.text();
+      }
+      all.addAll(own.entities());
+      stored &= own.stored();
+    }
+    return new Origin(all, stored);
+  }
+
+  /**
+   * Returns the parameters that name the source in every body, or null if none do. Bodies that read
+   * different things need a label each.
+   */
+  private static @Nullable Set<Integer> shownBy(List<Frame> frames) {
+    Set<Set<Integer>> places = new HashSet<>();
+    for (Frame each : frames) {
+      if (!each.clauses.equals(each.written.clauses())
+          || !each.written.head().containsAll(each.source)) {
+        return null;
+      }
+      places.add(Set.copyOf(each.source.stream().map(each.written.head()::indexOf).toList()));
+    }
+    if (places.size() > 1) {
+      return null;
+    }
+    Set<Integer> shownBy = new TreeSet<>(places.iterator().next());
+    if (frames.stream().map(each -> each.marks).distinct().count() == 1) {
+      return shownBy;
+    }
+    for (int place : IntStream.range(0, frames.getFirst().written.head().size()).toArray()) {
+      List<Object> given =
+          frames.stream().flatMap(each -> Stream.ofNullable(each.label(place))).toList();
+      if (Set.copyOf(given).size() == frames.size()
+          && given.stream().map(Object::getClass).distinct().count() == 1
+          && !isTaken(frames.getFirst(), frames.getFirst().written.head().get(place))) {
+        shownBy.add(place);
+        return shownBy;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Notes a part of a fact, and returns the term that stands for it.
+   *
+   * @param inText whether {@code :find} or {@code :with} has to have it
+   */
+  private Term keep(Frame frame, Clause fact, Term term, String part, boolean inText) {
+    Term kept = term;
+    for (Clause clause : frame.clauses) {
+      Term copy = Frame.copy(clause);
+      if (copy != null
+          && ((Clause.Call) clause).args().contains(term)
+          && (isApart(frame.outermost(copy))
+              || (frame.outermost(copy).isInQuery() && !isApart(frame.outermost(kept))))) {
+        kept = copy;
+      }
+    }
+    frame.keep(kept);
+    Frame.Found found = frame.outermost(kept);
+    if (inText && found.isInQuery()) {
+      required.add(found.term());
+    }
+    if (inText && found.term() instanceof Term.Variable variable && !isApart(found)) {
+      missing.add(variable.name().text());
+      if (!found.isInQuery() || !isNamed(variable)) {
+        Clause.Use inside = found.frame().use;
+        steps.add(
+            "have %s give the %s of %s as %s"
+                .formatted(
+                    inside == null ? "its rule" : inside.text(),
+                    part,
+                    fact.text(),
+                    variable.name()));
+      }
+    } else if (inText && found.term() instanceof Term.Blank) {
+      missing.add("?" + part);
+      steps.add("bind ?" + part + " to the " + part + " of " + fact.text());
+    }
+    return found.term();
+  }
+
+  private boolean isApart(Frame.Found found) {
+    return found.isInQuery() && query.isApart(found.term());
+  }
+
+  private boolean isInWith(Frame frame, Term term) {
+    Frame.Found found = frame.outermost(term);
+    return found.isInQuery() && query.find().with().contains(found.term());
+  }
+
+  private Stream<Clause.Pattern> facts(Frame frame) {
+    return frame.written.clauses().stream()
+        .flatMap(clause ->
+            clause instanceof Clause.Pattern pattern && source(pattern) instanceof Source.Facts
+                ? Stream.of(pattern)
+                : Stream.empty());
+  }
+
+  private @Nullable Attribute attribute(Frame frame, Clause.Pattern fact) {
+    return frame.outermost(fact.at(Probe.A)).term() instanceof Term.Constant(Object name)
+        ? query.attributes().apply(fact.source(), name)
+        : null;
+  }
+
+  private boolean isHistory(Clause.Pattern fact) {
+    return source(fact) instanceof Source.Facts facts && facts.history();
+  }
+
+  private Source source(Clause.Pattern pattern) {
+    return Syntax.at(pattern.text(), () -> query.context().source(pattern.source()));
+  }
+}
