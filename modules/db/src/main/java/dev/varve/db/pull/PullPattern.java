@@ -52,7 +52,7 @@ public final class PullPattern {
    * @param recursion how often the enclosing pattern is applied again through it
    */
   record Selection(
-      String place, Keyword name, Options options, @Nullable PullPattern pattern, int recursion) {
+      Place place, Keyword name, Options options, @Nullable PullPattern pattern, int recursion) {
     boolean isFollowed() {
       return pattern != null || recursion > 0;
     }
@@ -131,17 +131,19 @@ public final class PullPattern {
   /**
    * Parses a pattern given as lists and maps, or as EDN text.
    *
-   * @throws VarveException invalid, naming the place
+   * @throws VarveException invalid, naming the place, or too large
    */
   public static PullPattern parse(Object data) {
     return switch (data) {
       case PullPattern parsed -> parsed;
-      case String text -> pattern(Edn.parse(text), "pattern", 0);
-      default -> pattern(data, "pattern", 0);
+      default -> {
+        Place start = Place.start();
+        yield pattern(data instanceof String text ? start.read(text) : data, start, 0);
+      }
     };
   }
 
-  private static PullPattern pattern(@Nullable Object data, String place, int depth) {
+  private static PullPattern pattern(@Nullable Object data, Place place, int depth) {
     if (!(data instanceof List<?> specs) || specs.isEmpty()) {
       throw invalid(place, data, "is not a pattern, which is a list of one or more attributes");
     }
@@ -153,7 +155,7 @@ public final class PullPattern {
     Map<Keyword, Selection> byKey = new LinkedHashMap<>();
     int index = 0;
     for (Object spec : specs) {
-      String here = place + "[" + index++ + "]";
+      Place here = place.inside(index++);
       if (spec instanceof Map<?, ?> joins) {
         joins.entrySet().stream()
             .map(join -> join(join.getKey(), join.getValue(), here, depth))
@@ -185,10 +187,10 @@ public final class PullPattern {
   }
 
   private static Selection join(
-      @Nullable Object key, @Nullable Object target, String place, int depth) {
+      @Nullable Object key, @Nullable Object target, Place place, int depth) {
     boolean edn = key instanceof String text && (text.startsWith("[") || text.startsWith("("));
-    Selection via = attribute(edn ? Edn.parse(String.valueOf(key)) : key, place);
-    String here = place + "." + via.name().text();
+    Selection via = attribute(edn ? place.read(String.valueOf(key)) : key, place);
+    Place here = place.inside(via.name());
     if (via.name().equals(ID)) {
       throw invalid(here, ID, "is not a ref, so it takes no pattern");
     }
@@ -199,7 +201,7 @@ public final class PullPattern {
     return new Selection(here, via.name(), via.options(), pattern(target, here, depth + 1), 0);
   }
 
-  private static Selection attribute(@Nullable Object spec, String place) {
+  private static Selection attribute(@Nullable Object spec, Place place) {
     List<?> form =
         spec instanceof List<?> list && !list.isEmpty()
             ? modern(list)
@@ -263,7 +265,7 @@ public final class PullPattern {
     return legacy ? Arrays.<@Nullable Object>asList(form.get(1), head, form.get(2)) : form;
   }
 
-  private static Transform transform(@Nullable Object name, String place) {
+  private static Transform transform(@Nullable Object name, Place place) {
     for (Transform transform : Transform.values()) {
       if (transform
           .name()
@@ -275,7 +277,7 @@ public final class PullPattern {
     throw invalid(place, name, "is not one of str, keyword, symbol, name and namespace");
   }
 
-  private static Keyword keyword(@Nullable Object name, String place) {
+  private static Keyword keyword(@Nullable Object name, Place place) {
     try {
       return (Keyword) Coercion.to(ValueType.KEYWORD, name);
     } catch (VarveException e) {
@@ -284,7 +286,7 @@ public final class PullPattern {
     }
   }
 
-  private static int count(@Nullable Object value, int least, String place) {
+  private static int count(@Nullable Object value, int least, Place place) {
     if ((value instanceof Long || value instanceof Integer)
         && ((Number) value).longValue() >= least) {
       return Math.clamp(((Number) value).longValue(), least, Integer.MAX_VALUE);
@@ -302,7 +304,7 @@ public final class PullPattern {
     };
   }
 
-  private static VarveException invalid(String place, @Nullable Object found, String problem) {
+  private static VarveException invalid(Place place, @Nullable Object found, String problem) {
     return VarveException.invalid(place + ": " + Coercion.describe(found) + " " + problem);
   }
 }

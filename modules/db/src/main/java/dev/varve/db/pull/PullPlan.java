@@ -5,6 +5,7 @@ import dev.varve.db.history.Holdings;
 import dev.varve.model.Attribute;
 import dev.varve.model.Keyword;
 import dev.varve.model.Schema;
+import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
@@ -19,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 /** A pull pattern whose names have been resolved against one database value. */
 final class PullPlan {
   private static final PullPattern.Selection NO_SELECTION =
-      new PullPattern.Selection("", PullPattern.ID, PullPattern.Options.NONE, null, 0);
+      new PullPattern.Selection(Place.start(), PullPattern.ID, PullPattern.Options.NONE, null, 0);
+
+  private static final Set<ValueType> NAMES =
+      Set.of(ValueType.STRING, ValueType.KEYWORD, ValueType.SYMBOL);
 
   /** What a component gets when the pattern says nothing about it. */
   static final PullPlan EVERYTHING = new PullPlan(true, new Step[0], Schema.BUILT_IN);
@@ -223,6 +227,17 @@ final class PullPlan {
               + " is of type "
               + attribute.type().label()
               + ", and only a ref can be followed");
+    }
+    PullPattern.Transform transform = selection.options().transform();
+    if (attribute != null
+        && transform != null
+        && transform != PullPattern.Transform.STR
+        && (attribute.many() || !NAMES.contains(attribute.type()))) {
+      throw VarveException.invalid(
+          selection.place()
+              + ": only str transforms "
+              + attribute.ident()
+              + ", which is not one text, keyword or symbol");
     }
     return new Step(
         attribute == null ? selection : selection.forValuesOf(attribute.type()),

@@ -8,6 +8,7 @@ import static dev.varve.db.Ledger.NUMBER;
 import static dev.varve.db.Ledger.PARTY;
 import static dev.varve.db.Ledger.STATUS;
 import static dev.varve.db.Ledger.TAGS;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,8 +25,10 @@ import dev.varve.model.text.Edn;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.simhost.SimWorld;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -88,6 +91,26 @@ class PullTest {
         "[* {[:claim/party :as :note/body] [:claim/number]}]",
         ROOF,
         "{:db/id 1048578 :note/body \"roof\"}");
+  }
+
+  @Test
+  void aLargePatternIsRefusedAndALongNameIsNotCopied() {
+    String names = IntStream.range(0, 30_000).mapToObj(n -> ":c" + n).collect(joining(" "));
+    String nested = "[{:a/" + "x".repeat(500_000) + " [" + names + "]}]";
+
+    assertThatThrownBy(() -> Pull.pull(warm(), PullPattern.parse(nested), CLAIM))
+        .hasMessageContaining("unknown attribute");
+    for (Object large :
+        List.of("[" + "* ".repeat(600_000) + "]", Collections.nCopies(70_000, "*"))) {
+      assertThatThrownBy(() -> PullPattern.parse(large)).hasMessageContaining("at most");
+    }
+  }
+
+  @Test
+  void aTransformThatCouldOnlyDropItsValuesIsRefused() {
+    refuse(
+        "[[:claim/tags :xform name]]",
+        "pattern[0]: only str transforms :claim/tags, which is not one text, keyword or symbol");
   }
 
   @Test
