@@ -25,7 +25,7 @@ public final class QueryProtocol {
    * Rises with each release that changes what some query or history answers, even by a fix. A relay
    * declines the calls of a peer that has another.
    */
-  public static final int ENGINE = 14;
+  public static final int ENGINE = 15;
 
   /** What the functions of texts and dates rest on: Java's Unicode, and the time-zone rules. */
   public static final int LIBRARIES =

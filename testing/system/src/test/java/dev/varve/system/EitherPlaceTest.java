@@ -57,7 +57,8 @@ class EitherPlaceTest {
           725086546L,
           725086546L,
           725086546L,
-          4129098100L);
+          4129098100L,
+          2981787068L);
 
   private static final int CLAIMS = 40;
   private static final String SCHEMA =

@@ -43,6 +43,7 @@ class EveryRouteTest {
           187579958L,
           187579958L,
           187579958L,
+          141182820L,
           141182820L);
 
   private static final String INVALID = "invalid";
