@@ -257,10 +257,14 @@ public final class Datalog {
     boolean oneFirstRow = (streamed || find.aggregates()) && arguments.makeOneRow();
     boolean mayRepeat =
         find.aggregates() && !(oneFirstRow && Distinctness.isCertain(context, body, typed.bound()));
-    List<Watch> watches =
-        typed.watches().stream().filter(watch -> !watch.isProved(context, body)).toList();
+    List<Watch> watches = new ArrayList<>(0);
     BitSet wanted = Term.slots(body.head());
-    watches.forEach(watch -> watch.addTo(wanted));
+    for (Watch watch : typed.watches()) {
+      if (!watch.isProved(context, body)) {
+        watches.add(watch);
+        watch.addTo(wanted);
+      }
+    }
     Results results =
         new Results(
             find,

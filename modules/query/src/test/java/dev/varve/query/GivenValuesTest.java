@@ -12,6 +12,7 @@ import dev.varve.model.text.Edn;
 import dev.varve.query.ast.Steering;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -111,6 +112,23 @@ class GivenValuesTest {
   }
 
   @Test
+  void aMapWithOneKeyInTwoSpellingsIsRefused() {
+    String query = "[:find ?x :in $ ?m :where [(get ?m 7) ?x]]";
+
+    assertThatThrownBy(() ->
+            Desk.ask(desk.datalog(Steering.NONE), desk.live.latest(), query, Map.of(7, 1, 7L, 2)))
+        .hasMessageContaining("twice");
+  }
+
+  @Test
+  void aLimitIsNotAFloatAndADoubleAtOnce() {
+    String query =
+        "?c :in $ % ?x :where [?c :claim/rate ?r] [(>= ?r ?x)] [?c :claim/score ?s] [(>= ?s ?x)]";
+
+    assertThatThrownBy(() -> ask(desk.live.latest(), query, "0.1")).hasMessageContaining("twice");
+  }
+
+  @Test
   void aListOfKeywordsIsNotSearchedForANumber() {
     String query = "?c :in $ % ?m :where [(dec 0) ?y] [(contains? ?m ?y) ?c]";
 
@@ -125,6 +143,8 @@ class GivenValuesTest {
       delimiter = '|',
       textBlock =
           """
+          ?k :where [(entid $ ?k) ?s] [?c :claim/stage ?s]                 | :stage/open
+          ?k :where [(entid $ :stage/open) ?s] [?c :claim/stage ?s]        | 1
           $t :where [$t "live" ?s] [?c :claim/stage ?s]                    | [["live" :stage/open] ["colour" :red]]
           ?d ?w :where [(get-else $ ?c :claim/stage ?d) ?s] [(= ?s ?w)]    | :stage/other :stage/open
           """)

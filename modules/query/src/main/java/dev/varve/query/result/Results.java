@@ -67,7 +67,10 @@ public final class Results implements Rows.Sink {
     this.variables = body.head();
     this.count = count;
     this.watches = watches;
-    this.watched = watches.stream().map(watch -> watch.sorter(budget)).toList();
+    this.watched =
+        watches.isEmpty()
+            ? List.of()
+            : watches.stream().map(watch -> watch.sorter(budget)).toList();
     this.wanted = wanted;
     this.recentBytes = budget.batchBytes();
     this.wantsAll = spills && wanted > Integer.MAX_VALUE;

@@ -117,6 +117,9 @@ public final class Inputs {
       case Map<?, ?> map -> {
         Map<@Nullable Object, @Nullable Object> copy = new TreeMap<>(Ordering::compare);
         map.forEach((key, value) -> copy.put(normal(key, depth + 1), normal(value, depth + 1)));
+        if (copy.size() < map.size()) {
+          throw VarveException.invalid("a map has one key twice, in two spellings");
+        }
         yield Collections.<@Nullable Object, @Nullable Object>unmodifiableMap(copy);
       }
       default -> {
