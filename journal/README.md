@@ -118,6 +118,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | [Constraints and SQL's batches, tried](constraints-and-sql-tried.md) | Two models, planted mistakes, and two wrong answers that neither model found |
 | [SQL's speed](sql-speed.md) | Batches, folded groups, three missed aims with their limits, and statements that overran their limit |
 | [An entity is a type of its own](entity-type.md) | Why the checker was written anew, what it costs, and the size that it missed |
+| [Totals and inputs](totals-and-inputs.md) | How a total takes each value once, and why a harmless clause changes no answer |
 | [The entity type, compared](entity-type-compared.md) | A reference written from the manual, and each change from 0.6.0 by kind |
 | [Types in queries](query-types.md) | Typing a query before it runs. Superseded |
 | [A last pass over a query's types](last-pass.md) | Verifying what that checker had converted |
