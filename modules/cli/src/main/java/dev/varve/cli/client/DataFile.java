@@ -11,8 +11,10 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -110,6 +112,29 @@ public record DataFile(String name, @Nullable Format given) {
   /** Names a command's files in what it reports. */
   public static String label(List<DataFile> files) {
     return files.size() == 1 ? files.getFirst().name() : files.size() + " files";
+  }
+
+  /** Says which file is given twice, as wildcards do with a link or a gzipped copy, if one is. */
+  public static @Nullable String repeated(List<DataFile> files) throws IOException {
+    Map<Object, DataFile> seen = new HashMap<>();
+    for (DataFile file : files) {
+      Set<Object> marks = new HashSet<>();
+      marks.add(Path.of(file.plainName()).toAbsolutePath().normalize().toString());
+      if (file.isRegular()) {
+        Path real = Path.of(file.name).toRealPath();
+        marks.add(new DataFile(real.toString()).plainName());
+        marks.add(Files.readAttributes(real, BasicFileAttributes.class).fileKey());
+      }
+      for (Object mark : marks) {
+        DataFile earlier = mark == null ? null : seen.put(mark, file);
+        if (earlier != null) {
+          return file.name
+              + " is given twice"
+              + (earlier.equals(file) ? "" : ", once as " + earlier.name);
+        }
+      }
+    }
+    return null;
   }
 
   /** Reads one transaction, which may have no fields but its own four. */

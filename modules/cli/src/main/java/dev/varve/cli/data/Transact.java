@@ -108,6 +108,10 @@ public final class Transact implements Callable<Integer> {
     }
     Client client = new Client(options.dir.get());
     List<DataFile> inputs = files.stream().map(options::file).toList();
+    String repeated = DataFile.repeated(inputs);
+    if (repeated != null) {
+      throw VarveException.invalid(repeated);
+    }
     List<Item> items = csv.takes(inputs) ? readCsv(inputs, client) : read(inputs);
     if (items.isEmpty()) {
       throw VarveException.invalid("the input has no transactions");
@@ -193,7 +197,9 @@ public final class Transact implements Callable<Integer> {
 
   private List<Item> readCsv(List<DataFile> inputs, Client client) throws IOException {
     List<Item> items = new ArrayList<>();
-    try (ImportSource source = csv.open(inputs, client, options::limit)) {
+    try (ImportSource source =
+        csv.open(
+            inputs, fields -> client.call("/v1/pull", fields, Format.EDN, options.limit(fields)))) {
       for (ImportItem rows : source) {
         int number = items.size() + 1;
         TxRequest request = TxRequest.of(List.of());

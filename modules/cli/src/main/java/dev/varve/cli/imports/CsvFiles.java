@@ -9,6 +9,7 @@ import dev.varve.cli.imports.csv.Mapping;
 import dev.varve.cli.imports.csv.Merge;
 import dev.varve.cli.output.Console;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -44,18 +45,22 @@ final class CsvFiles implements ImportSource {
                 ? scratch.map("begun", StringDataType.INSTANCE, StringDataType.INSTANCE)
                 : null);
     for (int i = 0; i < files.size(); i++) {
-      DataFile file = files.get(i);
-      try {
-        if (i == opened.size()) {
-          opened.add(ImportInput.stored(file));
-        }
-        merge.add(file.name(), opened.get(i).read(), mappings.get(i), schema);
-      } catch (IOException e) {
-        throw file.invalid("it cannot be read: " + e);
-      }
+      int number = i;
+      merge.add(files.get(i).name(), () -> read(number), mappings.get(i), schema);
     }
     last = merge;
     return merge;
+  }
+
+  private InputStream read(int number) {
+    try {
+      if (number == opened.size()) {
+        opened.add(ImportInput.stored(files.get(number)));
+      }
+      return opened.get(number).read();
+    } catch (IOException e) {
+      throw files.get(number).invalid("it cannot be read: " + e);
+    }
   }
 
   @Override

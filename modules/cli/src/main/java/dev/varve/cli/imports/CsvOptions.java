@@ -8,12 +8,11 @@ import dev.varve.model.Attribute;
 import dev.varve.model.Keyword;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
-import dev.varve.server.format.Format;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -21,7 +20,7 @@ import picocli.CommandLine.Option;
 /** What the commands that save CSV take. */
 public final class CsvOptions {
   private static final String DEFINITION =
-      "[:db/id {:db/valueType [:db/ident]} {:db/unique [:db/ident]}]";
+      "[:db/id :db/isComponent {:db/valueType [:db/ident]} {:db/unique [:db/ident]}]";
 
   @Option(names = "--csv", description = "The files are CSV, whatever their names.")
   private boolean csv;
@@ -50,22 +49,22 @@ public final class CsvOptions {
     return true;
   }
 
-  /** Takes what adds the command's options to a call's fields, and gives its time limit. */
+  /** Takes what adds the command's options to the fields of a pull, and makes that call in EDN. */
   public ImportSource open(
-      List<DataFile> files, Client client, Function<Map<String, @Nullable Object>, Duration> limit)
+      List<DataFile> files, Function<Map<String, @Nullable Object>, Client.Answer> pull)
       throws IOException {
     Map<String, Column.Named> known = new HashMap<>();
     return new CsvFiles(
         files,
         Mapping.of(mapping == null ? null : new DataFile(mapping), files),
-        name -> known.computeIfAbsent(name, unused -> attribute(name, client, limit)));
+        name -> known.computeIfAbsent(name, unused -> attribute(name, pull)));
   }
 
   private static Column.Named attribute(
-      String name, Client client, Function<Map<String, @Nullable Object>, Duration> limit) {
+      String name, Function<Map<String, @Nullable Object>, Client.Answer> pull) {
     Map<String, @Nullable Object> fields =
         new HashMap<>(Map.of("entity", Keyword.of(name), "pattern", DEFINITION, "sync", true));
-    Object found = client.call("/v1/pull", fields, Format.EDN, limit.apply(fields)).field("result");
+    Object found = pull.apply(fields).field("result");
     ValueType type = ValueType.named(ident(found, "db/valueType"));
     if (type == null || !(Client.field(found, "db/id") instanceof Long id)) {
       throw VarveException.invalid(name + " is not an attribute");
@@ -76,7 +75,8 @@ public final class CsvOptions {
             : kind.name().equals("identity")
                 ? Attribute.Uniqueness.IDENTITY
                 : Attribute.Uniqueness.VALUE;
-    return new Column.Named(name, id, type, uniqueness);
+    boolean isComponent = Objects.equals(Client.field(found, "db/isComponent"), true);
+    return new Column.Named(name, id, type, uniqueness, isComponent);
   }
 
   private static @Nullable Object ident(@Nullable Object entity, String ref) {

@@ -4,6 +4,7 @@ import static dev.varve.audit.PassingFaults.patiently;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Import;
+import dev.varve.audit.PassingFaults;
 import dev.varve.cli.client.Client;
 import dev.varve.cli.client.DataFile;
 import dev.varve.cli.client.DatabaseOption;
@@ -31,10 +32,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +94,8 @@ public final class ImportCommand implements Callable<Integer> {
   @Option(names = "--dry-run", description = DryRun.DESCRIPTION)
   private boolean dryRun;
 
+  private boolean hasWaited;
+
   @Override
   public Integer call() throws IOException {
     List<DataFile> inputs = inputs();
@@ -104,7 +106,7 @@ public final class ImportCommand implements Callable<Integer> {
         // With no --key the name makes no key, and only tells the writer's sessions apart.
         String name = key == null ? UUID.randomUUID().toString() : key;
         String label = DataFile.label(inputs);
-        try (ImportSource input = open(inputs)) {
+        try (ImportSource input = open(host, inputs)) {
           if (dryRun) {
             DryRun.Sifter asImport =
                 (items, onNew) -> {
@@ -125,7 +127,7 @@ public final class ImportCommand implements Callable<Integer> {
     return 0;
   }
 
-  private ImportSource open(List<DataFile> inputs) throws IOException {
+  private ImportSource open(Host host, List<DataFile> inputs) throws IOException {
     if (!csv.takes(inputs)) {
       return new ImportFiles(inputs, key == null);
     }
@@ -135,13 +137,25 @@ public final class ImportCommand implements Callable<Integer> {
               ? "CSV is checked whole and saved in order, so leave out --any-order"
               : "CSV needs --key NAME. Give the same NAME to go on with it, and a new one for other data");
     }
+    Client client = new Client(dirOption.get());
     return csv.open(
         inputs,
-        new Client(dirOption.get()),
         fields -> {
           database.putIn(fields);
-          return PATIENCE;
+          return patiently(host, () -> pull(client, fields));
         });
+  }
+
+  private Client.Answer pull(Client client, Map<String, @Nullable Object> fields) {
+    try {
+      return client.call("/v1/pull", fields, Format.EDN, PATIENCE);
+    } catch (VarveException e) {
+      if (PassingFaults.isPassing(e) && !hasWaited) {
+        hasWaited = true;
+        Console.note("Waiting to read the schema: " + e.getMessage());
+      }
+      throw e;
+    }
   }
 
   /** Returns the judge of which database an import must name. */
@@ -164,17 +178,18 @@ public final class ImportCommand implements Callable<Integer> {
     if (key != null && key.isBlank()) {
       throw usage("--key is empty");
     }
-    Set<Path> seen = new HashSet<>();
     for (String name : files) {
       Path path = Path.of(name);
       if (!name.equals("-") && (!Files.isReadable(path) || Files.isDirectory(path))) {
         new DataFile(name).open().close();
       }
-      if (!seen.add(path.toAbsolutePath().normalize())) {
-        throw usage(name + " is given twice");
-      }
     }
-    return files.stream().map(name -> new DataFile(name, format)).toList();
+    List<DataFile> inputs = files.stream().map(name -> new DataFile(name, format)).toList();
+    String repeated = DataFile.repeated(inputs);
+    if (repeated != null) {
+      throw usage(repeated);
+    }
+    return inputs;
   }
 
   private ParameterException usage(String problem) {

@@ -26,60 +26,64 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the cells of one file as values, and refuses any that could mean two things. */
 final class Cells {
-  private static final Set<String> NO_VALUES =
-      Set.of("NULL \\N #N/A #REF! #VALUE! #NAME? #DIV/0! #NUM! #NULL! #SPILL! #CALC!".split(" "));
+  static final String AS_IT_STANDS =
+      "If the texts are meant as they stand, give the mapping \"null\": \"\"";
 
+  /** Spreadsheets translate these, so they are known by their form. */
+  private static final Pattern SHEET_ERROR =
+      Pattern.compile(
+          "#(?:[¡¿]?\\p{Lu}[\\p{Lu}\\d/_.]++[!?]|\\p{Lu}/\\p{Lu}|NV|GETTING_DATA)|(?:Err|Fehler):5\\d\\d");
+
+  private static final Set<String> NULLS = Set.of("NULL", "null", "\\N");
+  private static final Pattern ROUNDED = Pattern.compile("\\s*-?\\d(?:[.,]\\d+)?E\\+\\d{2,3}\\s*");
   private static final Pattern WHOLE = Pattern.compile("[+-]?\\d+");
   private static final Pattern DECIMAL = Pattern.compile("[+-]?(?:\\d+(?:[.,]\\d+)?|[.,]\\d+)");
   private static final Pattern FLOATING = Pattern.compile(DECIMAL + "(?:[eE][+-]?\\d+)?");
-  private static final Pattern MAYBE_THOUSANDS = Pattern.compile("[+-]?[1-9]\\d{0,2}\\.\\d{3}");
   private static final Pattern HEX = Pattern.compile("\\\\x(?:\\p{XDigit}{2})*+");
   private static final Pattern ISO_DAY = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
   private static final Pattern WALL_CLOCK =
       Pattern.compile(ISO_DAY + "[T ]\\d\\d:\\d\\d(?::\\d\\d(?:[.,]\\d+)?)?");
   private static final Pattern SHORT_HOUR = Pattern.compile("(?<=^.{10}[T ])(?=\\d:)");
 
-  private final boolean knowsNull;
+  /** Whether the mapping says that every text is meant as it stands. */
+  final boolean isLiteral;
+
+  /** Whether its null is a spreadsheet's error. A spreadsheet has no empty texts. */
+  final boolean isOfSheet;
+
+  final boolean knowsDecimal;
+
+  private final @Nullable String noValue;
   private final boolean hasDecimalComma;
-
-  /** Spreadsheets choose another separator than the comma where a point separates thousands. */
-  private final boolean doubtsPoints;
-
   private final @Nullable DateTimeFormatter dates;
   private final @Nullable ZoneId zone;
 
-  Cells(Mapping mapping, String separator) {
+  Cells(Mapping mapping) {
     String decimal = mapping.oneOf("decimal", ".", ",");
-    knowsNull = mapping.text("null") != null;
+    noValue = mapping.text("null");
+    isLiteral = "".equals(noValue);
+    isOfSheet = noValue != null && SHEET_ERROR.matcher(noValue).matches();
+    knowsDecimal = decimal != null;
     hasDecimalComma = ",".equals(decimal);
-    doubtsPoints = decimal == null && !separator.equals(",");
     dates =
         mapping.parsed(
             "dates", Cells::dates, "a pattern of a day with a four-digit year, such as d/M/yyyy");
     zone = mapping.parsed("zone", ZoneId::of, "a time zone, such as Europe/Berlin or UTC");
   }
 
-  @Nullable String text(@Nullable String cell) {
-    if (knowsNull || cell == null) {
-      return cell;
-    }
-    if (cell.length() < 8 && NO_VALUES.contains(cell)) {
-      throw refusal(
-          cell,
-          "may stand for no value. If it does, give it as the mapping's \"null\". If it is text, give \"null\": \"\"");
-    }
-    return cell.isEmpty() ? null : cell;
-  }
-
   /** Returns null for no value. Each value has one form, which EDN carries unchanged. */
   @Nullable Object value(ValueType type, @Nullable String cell) {
-    String given = text(cell);
-    if (given == null || type == ValueType.STRING) {
-      return given;
-    }
-    String text = given.strip();
-    if (text.isEmpty()) {
+    if (cell == null || (cell.isEmpty() && noValue == null)) {
       return null;
+    }
+    // A database quotes the text that would otherwise be taken for its null.
+    if (type == ValueType.STRING && (isLiteral || (cell.equals(noValue) && !isOfSheet))) {
+      return cell;
+    }
+    String text = cell.strip();
+    requireNoMarker(text);
+    if (type == ValueType.STRING || text.isEmpty()) {
+      return type == ValueType.STRING ? cell : null;
     }
     return switch (type) {
       case LONG, BIGINT -> Coercion.to(type, whole(text));
@@ -93,6 +97,41 @@ final class Cells {
       case KEYWORD -> Keyword.of(text);
       case STRING, SYMBOL, UUID, URI, TUPLE -> Coercion.to(type, text).toString();
     };
+  }
+
+  /** Refuses a text that would make different rows one entity. */
+  void requireName(Column column, @Nullable String cell) {
+    if (cell == null) {
+      return;
+    }
+    if (cell.isBlank() && column.isIdentity()) {
+      throw refusal(
+          cell, "is blank, so all such rows would be one entity. Export it as no value instead");
+    }
+    if (!isLiteral
+        && column.type() != ValueType.DOUBLE
+        && column.type() != ValueType.FLOAT
+        && cell.indexOf('+') > 0
+        && ROUNDED.matcher(cell).matches()) {
+      throw refusal(
+          cell,
+          "is a number whose last digits a spreadsheet has dropped. Export it from its source again, and keep this column as text. "
+              + AS_IT_STANDS);
+    }
+  }
+
+  private void requireNoMarker(String text) {
+    if (text.isEmpty() || text.length() > 24 || "#\\NnEF".indexOf(text.charAt(0)) < 0) {
+      return;
+    }
+    if (NULLS.contains(text) || SHEET_ERROR.matcher(text).matches()) {
+      throw refusal(
+          text,
+          (noValue == null
+                  ? "may stand for no value. If it does, give it as the mapping's \"null\""
+                  : "may stand for no value, and is not the mapping's \"null\", bare. Mend or empty the cell")
+              + (isLiteral ? "" : ". " + AS_IT_STANDS));
+    }
   }
 
   private static String whole(String text) {
@@ -109,10 +148,6 @@ final class Cells {
           text,
           "is not a number such as 1234%s5, with no unit%s or thousands separator. The mapping's \"decimal\" chooses a point or a comma"
               .formatted(hasDecimalComma ? "," : ".", form.equals(DECIMAL) ? ", exponent" : ""));
-    }
-    if (doubtsPoints && MAYBE_THOUSANDS.matcher(text).matches()) {
-      throw refusal(
-          text, "may have a thousands separator. If not, give the mapping \"decimal\": \".\"");
     }
     return text.replace(',', '.');
   }

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 public record Column(
     int index, String name, Named attribute, @Nullable Named by, boolean retracts) {
   /** An attribute, under the name that the input calls it by. */
-  public record Named(String name, long id, ValueType type, Attribute.Uniqueness uniqueness) {}
+  public record Named(
+      String name, long id, ValueType type, Attribute.Uniqueness uniqueness, boolean isComponent) {}
 
   private static final Pattern FORM = Pattern.compile("(retract )?:?(\\S+)(?: by :?(\\S+))?");
 
@@ -61,5 +62,15 @@ public record Column(
         && by == null
         && !retracts
         && !isReverse();
+  }
+
+  /** Tells whether a row that shares its value with an entity could become that entity. */
+  boolean isIdentity() {
+    return attribute.uniqueness() == Attribute.Uniqueness.IDENTITY && !retracts && !isReverse();
+  }
+
+  /** Tells whether its cells name entities. */
+  boolean names() {
+    return by != null || identifies();
   }
 }

@@ -3,9 +3,9 @@ package dev.varve.cli.imports.csv;
 import static java.util.Objects.requireNonNull;
 
 import dev.varve.api.ImportItem;
+import dev.varve.cli.imports.csv.Cursor.Head;
 import dev.varve.model.Coercion;
 import dev.varve.model.Instants;
-import dev.varve.model.ValueType;
 import dev.varve.model.Values;
 import dev.varve.model.VarveException;
 import dev.varve.tx.Limits;
@@ -15,108 +15,71 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One pass over some CSV files, which gives their transactions in order. It holds the next row of
- * each file, and the rows of one transaction.
+ * One pass over some CSV files, which gives their transactions in order. It holds the rows of one
+ * transaction, and has a file open only from its first row's turn to its last's.
  */
 public final class Merge implements Iterator<ImportItem> {
   /** Rows take more memory than the request that they become, most of it for each cell. */
   private static final long MOST_BYTES = 8L * Limits.TRANSACTION_BYTES;
 
-  private final List<Cursor> cursors = new ArrayList<>();
+  private static final Pattern NUMBER = Pattern.compile("(?=.{1,99}$)-?\\d+");
+
+  private static final Comparator<Turn> BY_TRANSACTION =
+      Comparator.comparing(Turn::transaction).thenComparingInt(Turn::file);
+
+  private static final Comparator<Turn> IN_ORDER =
+      Comparator.comparingLong(Turn::micros)
+          .thenComparing(Turn::number, Comparator.nullsLast(Comparator.naturalOrder()))
+          .thenComparing(Turn::transaction, Values::compareText)
+          .thenComparingInt(Turn::file);
+
+  /** The next turn of each file that has not ended, sorted in two ways. */
+  private final TreeSet<Turn> inOrder = new TreeSet<>(IN_ORDER);
+
+  private final TreeSet<Turn> byTransaction = new TreeSet<>(BY_TRANSACTION);
+  private final List<Supplier<Cursor>> files = new ArrayList<>();
   private final Deque<ImportItem> ready = new ArrayDeque<>();
   private final @Nullable Map<String, String> begun;
 
   /** The transaction whose rows are being gathered, as its first row has it. */
   private @Nullable Head current;
 
+  /** The turn that was taken last, until its file's next row has been read. */
+  private @Nullable Turn taken;
+
+  private @Nullable Table firstTable;
   private final List<Row> gathered = new ArrayList<>();
   private long gatheredBytes;
   private long lastMicros = Long.MIN_VALUE;
   private long moved;
   private long furthestMicros;
 
-  /** A row, with what decides its turn. Those are 0 and empty if its file lacks their columns. */
-  private record Head(Row row, long micros, String transaction) {
-    boolean isBefore(Head other) {
-      return micros != other.micros
-          ? micros < other.micros
-          : !transaction.equals(other.transaction) && compare(transaction, other.transaction) < 0;
-    }
-
-    private static int compare(String one, String other) {
-      int order =
-          isNumber(one) && isNumber(other)
-              ? new BigInteger(one).compareTo(new BigInteger(other))
-              : Boolean.compare(isNumber(other), isNumber(one));
-      return order != 0 ? order : Values.compareText(one, other);
-    }
-
-    private static boolean isNumber(String text) {
-      return text.length() < 100 && text.matches("-?\\d+");
-    }
-  }
-
-  private static final class Cursor {
-    final Rows rows;
-    final Table table;
-
-    /** The row that is next in turn, once it has been read. */
-    @Nullable Head head;
-
-    @Nullable Head last;
-    boolean hasEnded;
-
-    Cursor(Rows rows, Table table) {
-      this.rows = rows;
-      this.table = table;
-    }
-
-    void read() {
-      @Nullable String[] cells = rows.next();
-      if (cells == null) {
-        hasEnded = true;
-        return;
-      }
-      Row row = new Row(table, rows.line(), cells);
-      Head before = last;
-      Head read =
-          new Head(
-              row,
-              micros(row, before),
-              table.transaction == Table.NONE
-                  ? ""
-                  : (String) table.required(row, table.transaction, ValueType.STRING));
-      last = read;
-      if (before != null && read.micros() < before.micros()) {
-        throw table.fault(
-            row,
-            table.instant,
-            "this is earlier than line %d. Sort each file by instant, and then by transaction"
-                .formatted(before.row().line()));
-      }
-      head = read;
-    }
-
-    private long micros(Row row, @Nullable Head before) {
-      int index = table.instant;
-      if (index == Table.NONE) {
-        return 0;
-      }
-      return before != null
-              && requireNonNull(before.row().cells()[index]).equals(row.cells()[index])
-          ? before.micros()
-          : Instants.toMicros((Instant) table.required(row, index, ValueType.INSTANT));
-    }
-  }
+  /**
+   * When a file goes next.
+   *
+   * @param number the transaction, if that is a whole number
+   * @param cursor is null until the file is open, and so is {@code head}
+   */
+  private record Turn(
+      long micros,
+      @Nullable BigInteger number,
+      String transaction,
+      int file,
+      @Nullable Cursor cursor,
+      @Nullable Head head) {}
 
   /**
    * Starts with no file.
@@ -127,23 +90,39 @@ public final class Merge implements Iterator<ImportItem> {
     this.begun = begun;
   }
 
-  /** Reads a file's header. All files are added before the first transaction is taken. */
+  /** Reads a file's start. All files are added before the first transaction is taken. */
   public void add(
-      String file, InputStream bytes, Mapping mapping, Function<String, Column.Named> schema)
-      throws IOException {
+      String file,
+      Supplier<InputStream> bytes,
+      Mapping mapping,
+      Function<String, Column.Named> schema) {
+    files.add(() -> open(file, bytes.get(), mapping, schema));
+    Head first = files.getLast().get().next(unused -> {});
+    // One with no sound row goes first, since it may have faults.
+    queue(
+        first == null
+            ? new Turn(Long.MIN_VALUE, null, "", files.size() - 1, null, null)
+            : turn(first, files.size() - 1, null));
+  }
+
+  private Cursor open(
+      String file, InputStream bytes, Mapping mapping, Function<String, Column.Named> schema) {
     try {
-      Rows rows = new Rows(file, bytes, mapping);
+      Rows rows = new Rows(file, bytes, mapping, begun != null);
       Table table = new Table(rows, mapping, schema);
-      Table first = cursors.isEmpty() ? table : cursors.getFirst().table;
+      Table first = firstTable == null ? table : firstTable;
+      firstTable = first;
       if ((table.instant == Table.NONE) != (first.instant == Table.NONE)
           || (table.transaction == Table.NONE) != (first.transaction == Table.NONE)) {
         throw rows.fault(
             "only one of this file and %s has an \"instant\" or a \"transaction\". Import them apart"
                 .formatted(first.file));
       }
-      cursors.add(new Cursor(rows, table));
+      return new Cursor(rows, table, begun != null);
     } catch (RowFault e) {
       throw VarveException.invalid(e.place + ": " + e.getMessage());
+    } catch (IOException e) {
+      throw VarveException.invalid(file + ": it cannot be read: " + e);
     }
   }
 
@@ -177,28 +156,38 @@ public final class Merge implements Iterator<ImportItem> {
     return ready.remove();
   }
 
-  /** Takes a row or ends a transaction, and returns false if there is neither. */
+  /** Opens a file, takes a row or ends a transaction, and returns false if there is none. */
   private boolean step() {
-    Cursor next = null;
-    for (Cursor cursor : cursors) {
-      if (cursor.head == null && !cursor.hasEnded) {
-        cursor.read();
+    if (taken != null) {
+      Cursor cursor = requireNonNull(taken.cursor());
+      Head head = cursor.next(ready::add);
+      if (head != null) {
+        queue(turn(head, taken.file(), cursor));
       }
-      Head head = cursor.head;
-      if (head != null && current != null && head.transaction().equals(current.transaction())) {
-        cursor.head = null;
-        gather(head, current);
-        return true;
-      }
-      if (head != null && (next == null || head.isBefore(requireNonNull(next.head)))) {
-        next = cursor;
-      }
+      taken = null;
+      return true;
     }
-    if (current != null) {
+    Turn next =
+        current == null
+            ? (inOrder.isEmpty() ? null : inOrder.first())
+            : byTransaction.ceiling(new Turn(0, null, current.transaction(), 0, null, null));
+    if (current != null && (next == null || !next.transaction().equals(current.transaction()))) {
       end(current);
-    } else if (next != null) {
-      Head head = requireNonNull(next.head);
-      next.head = null;
+      return true;
+    }
+    if (next == null) {
+      return false;
+    }
+    inOrder.remove(next);
+    byTransaction.remove(next);
+    Head head = next.head();
+    taken =
+        head != null
+            ? next
+            : new Turn(0, null, "", next.file(), files.get(next.file()).get(), null);
+    if (head != null && current != null) {
+      gather(head, current);
+    } else if (head != null) {
       current = head;
       gather(head, head);
       if (head.transaction().isEmpty()) {
@@ -206,10 +195,20 @@ public final class Merge implements Iterator<ImportItem> {
       } else {
         requireNew(head);
       }
-    } else {
-      return false;
     }
     return true;
+  }
+
+  private static Turn turn(Head head, int file, @Nullable Cursor cursor) {
+    String text = head.transaction();
+    BigInteger number =
+        !text.isEmpty() && NUMBER.matcher(text).matches() ? new BigInteger(text) : null;
+    return new Turn(head.micros(), number, text, file, cursor, cursor == null ? null : head);
+  }
+
+  private void queue(Turn turn) {
+    inOrder.add(turn);
+    byTransaction.add(turn);
   }
 
   private void gather(Head head, Head first) {

@@ -2,9 +2,14 @@ package dev.varve.cli.imports.csv;
 
 import org.jspecify.annotations.Nullable;
 
-/** The cells that start on a line of a file. */
+/**
+ * The cells that start on a line of a file.
+ *
+ * @param asFormerly whether to read them as 0.7.0 did, which took a spreadsheet's empty cells for
+ *     texts
+ */
 @SuppressWarnings("ArrayRecordComponent") // Rows are never compared.
-record Row(Table table, long line, @Nullable String[] cells) {
+record Row(Table table, long line, @Nullable String[] cells, boolean asFormerly) {
   String place() {
     return RowFault.place(table.file, line);
   }

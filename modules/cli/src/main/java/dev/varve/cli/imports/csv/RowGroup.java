@@ -142,13 +142,16 @@ record RowGroup(List<Row> rows, @Nullable Instant instant, int bytes) implements
       Column key = table.key;
       if (key != null) {
         Object value = table.required(row, key.index(), key.type());
+        if (change == Change.DELETE) {
+          table.value(row, key);
+        }
         if (change == Change.UPDATE || change == Change.DELETE) {
           entity = List.of(key.name(), value);
         }
       }
       for (Column column : change == Change.DELETE ? List.<Column>of() : table.columns) {
         try {
-          Object value = table.value(row, column.index(), column.type());
+          Object value = table.value(row, column);
           values[column.index()] = value;
           if (value != null && column.identifies()) {
             own.putIfAbsent(Unique.of(column.attribute(), value), entity);

@@ -6,6 +6,8 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.PushbackReader;
+import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
@@ -15,7 +17,10 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -36,17 +41,25 @@ final class Rows {
   private static final char UNDECODED = '\uFFFF';
 
   final String file;
-  final String separator;
   final List<String> header;
 
+  /** Whether the file starts with a byte order mark, and whether its header does with a quote. */
+  final boolean hasMark;
+
+  final boolean startsQuoted;
+
+  private final Set<String> names;
+  private final boolean isLiteral;
   private final Charset charset;
   private final CSVParser parser;
   private final long skipped;
+  private final @Nullable Quoting quoting;
   private Iterator<CSVRecord> records;
   private long line = 1;
   private long rowChars;
 
-  Rows(String file, InputStream bytes, Mapping mapping) throws IOException {
+  /** Takes whether this pass is the one that checks the file. */
+  Rows(String file, InputStream bytes, Mapping mapping, boolean checks) throws IOException {
     this.file = file;
     BOMInputStream plain =
         BOMInputStream.builder()
@@ -54,8 +67,9 @@ final class Rows {
             .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
             .get();
     Charset given = mapping.parsed("encoding", Charset::forName, "an encoding that Java knows");
+    hasMark = plain.hasBOM();
     charset =
-        plain.hasBOM()
+        hasMark
             ? Charset.forName(plain.getBOMCharsetName())
             : requireNonNullElse(given, StandardCharsets.UTF_8);
     BufferedReader text = decoded(plain);
@@ -67,8 +81,23 @@ final class Rows {
     if (chosen != null && !chosen.matches("[^\"\r\n]")) {
       throw mapping.invalid("separator", "give one character, and no quote or line end");
     }
-    separator = chosen == null ? separatorOf(text) : chosen;
+    StringBuilder start = new StringBuilder();
+    Set<String> found = readSeparators(text, start);
+    if (chosen == null && found.size() > 1) {
+      throw fault(
+          "the header has more than one of comma, semicolon, tab and |, so give the mapping a \"separator\". If this is a title, give it \"skip\"");
+    }
+    String separator = chosen != null ? chosen : found.isEmpty() ? "," : found.iterator().next();
     String noValue = requireNonNullElse(mapping.text("null"), "");
+    isLiteral = "".equals(mapping.text("null"));
+    startsQuoted = start.indexOf("\"") == 0;
+    PushbackReader whole = new PushbackReader(text, start.length() + 1);
+    whole.unread(start.toString().toCharArray());
+    boolean mayBePlain =
+        "\t|".contains(separator)
+            || noValue.equals("\\N")
+            || (found.isEmpty() && file.matches("(?is).*\\.tsv(\\.gz)?"));
+    quoting = checks && mayBePlain ? new Quoting(whole, file, separator, noValue) : null;
     parser =
         CSVFormat.RFC4180
             .builder()
@@ -76,13 +105,17 @@ final class Rows {
             .setNullString(noValue)
             .setQuoteMode(QuoteMode.ALL_NON_NULL) // So that no cell in quotes is null.
             .get()
-            .parse(text);
+            .parse(quoting == null ? whole : quoting);
     records = parser.iterator();
-    @Nullable String[] first = nextFilled();
+    CSVRecord first = nextFilled();
     if (first == null) {
       throw fault("the file is empty: it needs a header");
     }
-    header = Arrays.stream(first).map(name -> requireNonNullElse(name, noValue)).toList();
+    header = first.stream().map(name -> requireNonNullElse(name, noValue)).toList();
+    names = header.stream().map(Rows::folded).collect(Collectors.toSet());
+    if (quoting != null) {
+      quoting.see(first, line);
+    }
   }
 
   /** Returns the line on which the last row started. */
@@ -92,42 +125,66 @@ final class Rows {
 
   /** Returns null at the end. After a {@link RowFault} it goes on with the next row, if it can. */
   @Nullable String @Nullable [] next() {
-    @Nullable String[] cells = nextFilled();
-    if (cells != null && cells.length != header.size()) {
+    CSVRecord record = nextFilled();
+    if (record == null) {
+      return null;
+    }
+    @Nullable String[] cells = record.values();
+    if (cells.length != header.size()) {
       throw fault(
           "the header has %d cells, and this row has %d".formatted(header.size(), cells.length));
     }
-    if (cells != null && isHeader(cells)) {
-      throw fault("this row repeats the header");
+    if (quoting != null) {
+      quoting.see(record, line);
+    }
+    if (isHeader(cells)) {
+      throw fault("this row repeats the header. If files were joined, give each by itself");
+    }
+    if (requireNonNullElse(cells[0], "").startsWith("\uFEFF")) {
+      throw fault(
+          "this row starts with a byte order mark. If files were joined, give each by itself");
+    }
+    if (requireNonNullElse(cells[cells.length - 1], "").endsWith("\u001A")) {
+      throw fault("this row ends with Ctrl-Z, as DOS ends a file. Remove that character");
     }
     return cells;
+  }
+
+  /** Reports what the whole file has left in doubt. */
+  void judge(Consumer<RowFault> faults) {
+    if (quoting != null && !isLiteral) {
+      quoting.judge(faults);
+    }
   }
 
   RowFault fault(String problem) {
     return new RowFault(file, line, problem);
   }
 
-  /** Files that were joined may have a byte order mark each. */
+  /** Files that were joined may have their columns in another order. */
   private boolean isHeader(@Nullable String[] cells) {
-    for (int i = cells.length - 1; i >= 0; i--) {
-      String cell = requireNonNullElse(cells[i], "");
-      if (!cell.equals(header.get(i)) && !(i == 0 && cell.startsWith("\uFEFF"))) {
+    for (String cell : cells) {
+      if (!names.contains(folded(cell))) {
         return false;
       }
     }
-    return true;
+    return Arrays.stream(cells).map(Rows::folded).distinct().count() == names.size();
   }
 
-  private @Nullable String @Nullable [] nextFilled() {
+  private static String folded(@Nullable String cell) {
+    return cell == null ? "" : cell.strip().toLowerCase(Locale.ROOT);
+  }
+
+  private @Nullable CSVRecord nextFilled() {
     while (true) {
       line = skipped + parser.getCurrentLineNumber() + 1;
       rowChars = 0;
-      @Nullable String[] cells;
+      CSVRecord record;
       try {
         if (!records.hasNext()) {
           return null;
         }
-        cells = records.next().values();
+        record = records.next();
       } catch (UncheckedIOException e) {
         records = Collections.emptyIterator();
         throw fault(
@@ -135,8 +192,8 @@ final class Rows {
                 ? "a quoted cell does not end at its closing quote, or has none. Write a quote inside quotes as \"\""
                 : "cannot read on: " + requireNonNullElse(e.getCause(), e).getMessage());
       }
-      if (isFilled(cells)) {
-        return cells;
+      if (isFilled(record.values())) {
+        return record;
       }
     }
   }
@@ -176,13 +233,13 @@ final class Rows {
         });
   }
 
-  /** Looks ahead at the first row that is not empty. */
-  private String separatorOf(BufferedReader text) throws IOException {
+  /** Reads to the end of the first row that is not empty, and keeps that text. */
+  private static Set<String> readSeparators(Reader text, StringBuilder read) throws IOException {
     Set<String> found = new HashSet<>();
     boolean isQuoted = false;
     boolean isFilled = false;
-    text.mark(LONGEST_HEADER);
-    for (int read = 0, c; read < LONGEST_HEADER && (c = text.read()) >= 0; read++) {
+    for (int c; read.length() < LONGEST_HEADER && (c = text.read()) >= 0; ) {
+      read.append((char) c);
       if (c == '"') {
         isQuoted = !isQuoted;
       } else if (!isQuoted && SEPARATORS.indexOf(c) >= 0) {
@@ -193,11 +250,6 @@ final class Rows {
         isFilled |= !Character.isWhitespace(c);
       }
     }
-    text.reset();
-    if (found.size() > 1) {
-      throw fault(
-          "the header has more than one of comma, semicolon, tab and |, so give the mapping a \"separator\". If this is a title, give it \"skip\"");
-    }
-    return found.isEmpty() ? "," : found.iterator().next();
+    return found;
   }
 }

@@ -36,9 +36,9 @@ final class Table {
   final int instant;
   final int user;
   final int reason;
+  final Cells reader;
 
   private final List<String> header;
-  private final Cells reader;
   private final int change;
   private final Map<String, Change> changes = new HashMap<>();
   private final List<Integer> nameless = new ArrayList<>();
@@ -49,7 +49,7 @@ final class Table {
   Table(Rows rows, Mapping mapping, Function<String, Column.Named> schema) {
     file = rows.file;
     header = rows.header;
-    reader = new Cells(mapping, rows.separator);
+    reader = new Cells(mapping);
     emptyRetracts = "retract".equals(mapping.oneOf("empty", "ignore", "retract"));
     transaction = find(mapping.text("transaction"), rows);
     instant = find(mapping.text("instant"), rows);
@@ -62,10 +62,25 @@ final class Table {
 
   /** Reads a cell, which has no value if its column is {@link #NONE}. */
   @Nullable Object value(Row row, int index, ValueType type) {
+    String cell = index == NONE ? null : row.cells()[index];
     try {
-      return index == NONE ? null : reader.value(type, row.cells()[index]);
+      return reader.isOfSheet && "".equals(cell) && !row.asFormerly()
+          ? null
+          : reader.value(type, cell);
     } catch (VarveException e) {
       throw fault(row, index, e.getMessage());
+    }
+  }
+
+  @Nullable Object value(Row row, Column column) {
+    Object value = value(row, column.index(), column.type());
+    try {
+      if (value != null && column.names() && !row.asFormerly()) {
+        reader.requireName(column, row.cells()[column.index()]);
+      }
+      return value;
+    } catch (VarveException e) {
+      throw fault(row, column.index(), e.getMessage());
     }
   }
 

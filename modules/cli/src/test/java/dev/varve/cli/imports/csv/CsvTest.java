@@ -14,19 +14,26 @@ import dev.varve.model.VarveException;
 import dev.varve.tx.protocol.EncodedRequest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The files are a.csv, b.csv and so on. An attribute's name is its type, or {@code id}. */
+/**
+ * The files are a.csv, b.csv and so on. An attribute's name is its type, or one of {@link #named}.
+ */
 class CsvTest {
   private static final String HISTORY = "{'transaction': 'tx', 'instant': 'at'}";
 
@@ -45,7 +52,6 @@ class CsvTest {
           bigdec  | 1200.50                   | {}                       | x/bigdec=1200.50}
           bigdec  | 1,234                     | {}                       | not a number
           bigdec  | 1.2E+11                   | {}                       | not a number
-          bigdec  | 1.234                     | {}                       | thousands separator
           bigdec  | 1.234                     | {'decimal': '.'}         | x/bigdec=1.234}
           bigdec  | 1,234                     | {'decimal': ','}         | x/bigdec=1.234}
           bigdec  | 1.234                     | {'decimal': ','}         | not a number
@@ -77,6 +83,30 @@ class CsvTest {
           string  | NULL                      | {}                       | may stand for no value
           string  | NULL                      | {'null': ''}             | x/string=NULL}
           string  | NULL                      | {'null': 'NULL'}         | {db/id=0}
+          string  | ~~                        | {'null': 'NULL'}         | x/string=}
+          string  | ~~                        | {'null': '#N/A'}         | {db/id=0}
+          string  | ""                        | {'null': '#N/A'}         | {db/id=0}
+          string  | "#N/A"                    | {'null': '#N/A'}         | may stand for no value
+          string  | #REF!                     | {'null': '#N/A'}         | may stand for no value
+          string  | #REF!                     | {'null': 'NULL'}         | may stand for no value
+          string  | #REF!                     | {'null': ''}             | x/string=#REF!}
+          string  | Err:502                   | {}                       | may stand for no value
+          string  | #NV                       | {}                       | may stand for no value
+          string  | #WERT!                    | {}                       | may stand for no value
+          string  | #¿NOMBRE?                 | {}                       | may stand for no value
+          string  | null                      | {}                       | may stand for no value
+          string  | Null                      | {}                       | x/string=Null}
+          string  | #FF0000                   | {}                       | x/string=#FF0000}
+          string  | 1.2E+11                   | {}                       | x/string=1.2E+11}
+          keyword | ~ NULL~                   | {}                       | may stand for no value
+          keyword | #N/A                      | {'null': ''}             | may stand for no value
+          name    | ~ ~                       | {}                       | would be one entity
+          name    | ""                        | {'null': ''}             | would be one entity
+          name    | ~~                        | {'null': 'NULL'}         | would be one entity
+          name    | ~~                        | {'null': '#N/A'}         | {db/id=0}
+          name    | 4.00123456789012E+016     | {}                       | has dropped
+          name    | 4,00123E+16               | {'null': 'NULL'}         | has dropped
+          name    | 4E+16                     | {'null': ''}             | x/name=4E+16}
           string  | "NULL"                    | {'null': 'NULL'}         | x/string=NULL}
           tuple   | 1                         | {}                       | cannot hold a tuple
           string  | a                         | {'emtpy': 'retract'}     | no such setting
@@ -91,6 +121,117 @@ class CsvTest {
         .singleElement()
         .asString()
         .contains(expected);
+  }
+
+  /** Lines are parted by ¶, tabs are →, and a header lacks its namespace. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          id→string¶1→two\\nlines¶2→C:\\\\a           ! {}                ! 2 ! has escapes
+          id→string¶1→\\N¶2→a\\tb                    ! {'null': '\\\\N'} ! 3 ! has escapes
+          id,string¶1,\\N¶2,a\\tb                    ! {'null': '\\\\N'} ! 3 ! has escapes
+          id→string¶1→\\N¶2→b                        ! {'null': '\\\\N'} ! 0 !
+          id→string¶1→C:\\new                        ! {'null': ''}      ! 0 !
+          id→string¶1→C:\\new¶2→C:\\claims            ! {}                ! 0 !
+          id→string¶1→C:\\new¶2→"a¶b"                ! {}                ! 0 !
+          id,string¶1,C:\\new                        ! {}                ! 0 !
+          id→string¶1→"As is"¶2→plain                ! {}                ! 2 ! part of the text
+          id|string¶1|"As is, no"¶2|b, c             ! {}                ! 2 ! part of the text
+          id→string¶1→"a, b"¶2→plain¶3→"3\"""¶4→""    ! {}                ! 0 !
+          id→string¶"1"→"a"¶"2"→"b"                  ! {}                ! 0 !
+          id→string¶1→"a"¶2→17                       ! {}                ! 0 !
+          id→string¶1→Hail¶2→"¶3→Flood¶4→"           ! {}                ! 3 ! whole rows
+          id→string→long¶1→"Roof→1¶2→3"→2            ! {'null': ''}      ! 2 ! whole rows
+          id→string¶1→"a→b¶c"                        ! {}                ! 0 !
+          id,string¶1,"High St¶Leeds, UK"            ! {}                ! 0 !
+          name,string,bigdec¶C-1,a,1.5¶C-2,a,2¶,,3.5 ! {}                ! 4 ! row of totals
+          name,string,long¶C-1,a,5¶C-2,a,6¶Sum,,11¶C-3,a,1 ! {}          ! 4 ! row of totals
+          name,long¶C-1,5¶C-2,6¶C-3,7¶,¶Summe,18     ! {}                ! 6 ! row of totals
+          id,string,long¶1,a,5¶2,a,6¶3,a,7¶3,,18     ! {}                ! 5 ! row of totals
+          name,string,double¶Total,,18¶C-1,a,5¶C-2,a,6¶C-3,a,7 ! {}      ! 2 ! rows below
+          name,bigdec¶C-1,0.33¶C-2,0.33¶C-3,0.33¶,1.00 ! {}              ! 5 ! row of totals
+          name,n¶C-1,5¶C-2,6¶C-3,7¶Total,18 ! {'columns': {'x/n': null}} ! 5 ! row of totals
+          long¶5¶6¶7¶18                              ! {}                ! 5 ! row of totals
+          long¶100¶200¶300                           ! {}                ! 0 !
+          string,note,long¶a,a,100¶b,b,200¶c,,300    ! {}                ! 0 !
+          long,name¶1,a¶2,b¶3,                       ! {}                ! 0 !
+          name,long¶C-1,10¶C-2,20¶C-3,30¶C-4,60      ! {}                ! 0 !
+          date,long¶2024-01-01,1¶,2¶,3¶2024-01-04,6  ! {}                ! 0 !
+          name¶C-1¶C-2¶(2 rows)                      ! {}                ! 4 ! count of the rows
+          name,note¶----,----¶C-1,a                  ! {}                ! 2 ! underlines
+          name,note¶C-1,a¶x/note,x/name¶b,C-2        ! {}                ! 3 ! repeats the header
+          name,note¶C-1,a¶X/Name,X/Note              ! {}                ! 3 ! repeats the header
+          name,note¶C-1,a¶\uFEFFC-2,b                ! {}                ! 3 ! byte order mark
+          ~name,note¶C-1,a\032b¶C-2,b\032~           ! {}                ! 3 ! Ctrl-Z
+          id,bigdec¶1,950¶2,12.500¶3,250.000         ! {}                ! 3 ! thousands separator
+          id;double¶1;12.500                         ! {}                ! 2 ! thousands separator
+          id,bigdec¶1,12.500                         ! {'decimal': '.'}  ! 0 !
+          id,bigdec¶1,12.500¶2,0.125                 ! {}                ! 0 !
+          id;bigdec¶1;12.5¶2;1.125                   ! {}                ! 0 !
+          bytes¶00ff00ff¶0x48656C6C6F                ! {}                ! 2 ! hexadecimal
+          bytes¶abcd¶\\x00                           ! {}                ! 2 ! hexadecimal
+          bytes¶abcd¶AP8=                            ! {}                ! 0 !
+          name¶Home¶'0012345                         ! {}                ! 3 ! apostrophe
+          ref by x/name¶'P-1                         ! {}                ! 2 ! apostrophe
+          name¶'0012345                              ! {'null': ''}      ! 0 !
+          name¶'tis¶O'Brien                          ! {}                ! 0 !
+          name¶'95¶007                               ! {}                ! 0 !
+          string¶'95                                 ! {}                ! 0 !
+          """)
+  void aFileWithTwoReadingsIsRefusedAndAnOrdinaryOneIsNot(
+      String lines, String mapping, int line, @Nullable String cause) throws IOException {
+    String[] parts = lines.replace('→', '\t').split("¶", 2);
+    String text = "x/" + parts[0].replaceAll("[,;|\t]", "$0x/") + "¶" + parts[1];
+    for (String end : List.of("\n", "\r\n", "\r")) {
+      List<String> faults =
+          read(mapping, text.replace("¶", end)).stream().filter(s -> !s.startsWith("[")).toList();
+      if (cause == null) {
+        assertThat(faults).isEmpty();
+      } else {
+        assertThat(faults).singleElement().asString().contains("line " + line + ": ", cause);
+      }
+    }
+  }
+
+  @Test
+  void varvesOwnApostrophesAreRefusedInAnyColumn() throws IOException {
+    assertThat(read("{}", "\uFEFF\"x/string\"\r\n17\r\n\"'+44 20\"\r\n").getLast())
+        .contains("line 3", "apostrophe");
+  }
+
+  @Test
+  void aQuoteIsFoundFarIntoAFile() throws IOException {
+    String sound = "x/string\tx/note\r\n" + "\"a\"\"\r\n\"\tb\r\n\t\"c, d\"\r\n".repeat(9_000);
+    assertThat(read("{}", sound)).hasSize(18_000).allMatch(line -> line.startsWith("["));
+    assertThat(read("{}", sound + "e\t\"f\"").getLast()).contains("line 27002", "part of the text");
+  }
+
+  @Test
+  void aFileIsOpenOnlyDuringItsTurns() throws IOException {
+    List<DataFile> files = Collections.nCopies(50, new DataFile("a.csv"));
+    Path settings = Files.writeString(dir.resolve("m.json"), HISTORY.replace('\'', '"'));
+    List<Mapping> mappings = Mapping.of(new DataFile(settings.toString()), files);
+    List<WeakReference<InputStream>> streams = new ArrayList<>();
+    Merge merge = new Merge(new HashMap<>());
+    for (int i = 0; i < files.size(); i++) {
+      String row = "%1$d,%1$d-01-01T00:00Z,1\n".formatted(2000 - i);
+      Supplier<InputStream> open =
+          () -> {
+            InputStream bytes = new ByteArrayInputStream(("tx,at,x/id\n" + row).getBytes(UTF_8));
+            streams.add(new WeakReference<>(bytes));
+            return bytes;
+          };
+      merge.add("a.csv", open, mappings.get(i), CsvTest::named);
+    }
+    for (int year = 1951; year < 1975; year++) {
+      assertThat(describe(merge.next())).contains(year + "-01-01");
+    }
+    System.gc();
+    assertThat(streams).filteredOn(stream -> stream.get() != null).hasSizeLessThan(4);
+    assertThat(merge.hasNext()).isTrue();
   }
 
   @Test
@@ -211,9 +352,10 @@ class CsvTest {
     try {
       List<Mapping> mappings = Mapping.of(new DataFile(settings.toString()), files);
       for (int i = 0; i < texts.length; i++) {
+        byte[] text = texts[i];
         merge.add(
             files.get(i).name(),
-            new ByteArrayInputStream(texts[i]),
+            () -> new ByteArrayInputStream(text),
             mappings.get(i),
             CsvTest::named);
       }
@@ -239,12 +381,17 @@ class CsvTest {
     if (!name.startsWith("x/")) {
       throw VarveException.invalid(name + " is not an attribute");
     }
-    return name.equals("x/id")
-        ? new Column.Named(name, -1, ValueType.LONG, Uniqueness.IDENTITY)
-        : new Column.Named(
-            name,
-            0,
-            ValueType.valueOf(name.substring(2).toUpperCase(Locale.ROOT)),
-            Uniqueness.NONE);
+    return switch (name) {
+      case "x/id" -> new Column.Named(name, -1, ValueType.LONG, Uniqueness.IDENTITY, false);
+      case "x/name" -> new Column.Named(name, -2, ValueType.STRING, Uniqueness.IDENTITY, false);
+      case "x/note" -> new Column.Named(name, -3, ValueType.STRING, Uniqueness.NONE, false);
+      default ->
+          new Column.Named(
+              name,
+              0,
+              ValueType.valueOf(name.substring(2).toUpperCase(Locale.ROOT)),
+              Uniqueness.NONE,
+              false);
+    };
   }
 }
