@@ -58,18 +58,19 @@ record TriedDb(Db real, TriedFacts tried, List<Datom> pending, long t, Schema sc
   @Override
   public Iterator<Datom> scan(Scan scan) {
     // All that holds in the real database is older than what was tried, so it can stand as history.
-    Iterator<Datom> history = joined(scan, -1, () -> real.scan(scan));
+    Iterator<Datom> history = joined(scan, -1, false, () -> real.scan(scan));
     return Datoms.holding(history, scan.index(), unused -> {}, () -> {}, null);
   }
 
   @Override
   public Iterator<Datom> history(Scan scan, long afterT) {
-    return joined(scan, afterT, () -> real.history(scan, afterT));
+    return joined(scan, afterT, true, () -> real.history(scan, afterT));
   }
 
-  private Iterator<Datom> joined(Scan scan, long afterT, Supplier<Iterator<Datom>> saved) {
+  private Iterator<Datom> joined(
+      Scan scan, long afterT, boolean isWhole, Supplier<Iterator<Datom>> saved) {
     long keptT = pending.isEmpty() ? t : Math.min(t, pending.getFirst().t() - 1);
-    List<Iterator<Datom>> parts = tried.read(scan, afterT, keptT, schema);
+    List<Iterator<Datom>> parts = tried.read(scan, afterT, keptT, schema, isWhole);
     if (mayBeSaved(scan)) {
       parts.add(saved.get());
     }
