@@ -3,11 +3,14 @@ package dev.varve.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,16 +26,6 @@ class CsvImportTest {
        {:db/ident :exposure/reserve :db/valueType "bigdec" :db/cardinality "one"}]
       """;
 
-  /** The manual's. */
-  private static final String MAPPING =
-      """
-      {"transaction": "txid", "instant": "at", "user": "who", "key": "id", "empty": "retract",
-       "change": {"column": "op", "insert": "I", "update": "U", "delete": "D"},
-       "files": {
-         "claim.csv":    {"columns": {"id": "claim/id", "status": "claim/status", "legacy_code": null}},
-         "exposure.csv": {"columns": {"id": "exposure/id", "claim_id": "claim/_exposures by claim/id", "reserve": "exposure/reserve"}}}}
-      """;
-
   private static final String CLAIMS =
       """
       txid,at,who,op,id,status,legacy_code
@@ -44,10 +37,10 @@ class CsvImportTest {
 
   private static final String EXPOSURES =
       """
-      txid,at,who,op,id,claim_id,reserve
-      7,2022-01-01 02:00:00+00,batch,I,10,1,100.00
-      8,2022-01-01 02:00:00+00,batch,I,20,2,20.00
-      11,2022-03-01 09:00:00+00,ann,U,10,1,150.50
+      txid,at,who,op,id,claim_id,reserve,was
+      7,2022-01-01 02:00:00+00,batch,I,10,1,100.00,
+      8,2022-01-01 02:00:00+00,batch,I,20,2,20.00,
+      11,2022-03-01 09:00:00+00,ann,U,10,1,150.50,1
       """;
 
   private static final String RESERVES =
@@ -75,7 +68,7 @@ class CsvImportTest {
         "--key",
         "h",
         "--mapping",
-        file("m.json", MAPPING),
+        file("m.json", manual("## The mapping")[1]),
         file("claim.csv", CLAIMS),
         "exposure.csv"
       };
@@ -88,6 +81,9 @@ class CsvImportTest {
       file("exposure.csv", EXPOSURES.replace("U,10,1", "I,10,1"));
       assertThat(varve.run("import", load).err())
           .contains("exposure.csv, line 4", "is 10, not absent");
+      file("exposure.csv", EXPOSURES.replace("10,1,150.50,1", "10,2,150.50,"));
+      assertThat(varve.run("import", load).err())
+          .contains("exposure.csv, line 4", "second parent", "retract claim/_exposures by");
       file("exposure.csv", EXPOSURES);
       Shell.Result done = varve.ok("import", load);
       assertThat(done.out()).contains("imported 2 ", "2 were saved before");
@@ -109,10 +105,7 @@ class CsvImportTest {
 
   /** Runs the manual's recipe. */
   private void loadALaterWave(Shell varve) throws Exception {
-    String[] recipe =
-        Files.readString(Path.of("../../docs/guide/csv.md"))
-            .split("### A later wave", -1)[1]
-            .split("```\\w*", -1);
+    String[] recipe = manual("### A later wave");
     varve.ok("import", "--finish");
     String attribute = "[{:db/ident :claim/source-at :db/valueType :instant :db/cardinality :one}]";
     varve.ok("transact", file("wave.edn", attribute));
@@ -167,9 +160,59 @@ class CsvImportTest {
       assertThat(varve.ok("query", "[:find (pull ?e [*]) :where [?e :x/long]]", "--sync").out())
           .contains(
               "Zoë", "1.50", "99999999999999999999", "08:30:00.123456Z", "AP8=", "\"x/float\":0.1");
+      goOnWithWhatTheLastReleaseSaved(varve);
+      refuseAFileThatIsGivenTwice(varve);
     } finally {
       varve.run("down");
     }
+  }
+
+  /** Release 0.7.0 marked no row's key, and under this null it saved an empty cell as a text. */
+  private void goOnWithWhatTheLastReleaseSaved(Shell varve) throws Exception {
+    String identity =
+        "{:db/ident :p/%s :db/valueType :string :db/cardinality :one :db/unique :identity}";
+    varve.ok(
+        "transact",
+        file("p.edn", "[" + identity.formatted("id") + identity.formatted("mail") + "]"));
+    file("m.json", "{\"key\": \"p/id\", \"null\": \"#N/A\"}");
+    for (String command : List.of("import", "transact")) {
+      String saved =
+          """
+          [{"db/id": "0", "p/id": "A1", "p/mail": "A@1", "x/string": "x"}]
+          [{"db/id": "0", "p/id": "A2", "p/mail": "A@2", "x/string": ""}]
+          """;
+      varve.ok(command, "--key", command, file("saved.json", saved.replace("A", command)));
+      String rows = "p/id,p/mail,x/string\nA1,A@1,x\nA2,A@2,\nA3,,\nA4,,\n";
+      String[] load = {
+        "--key", command, "--mapping", "m.json", file("p.csv", rows.replace("A", command))
+      };
+      assertThat(varve.ok(command + " --dry-run", load).out()).contains("2 were saved before");
+      varve.ok(command, load);
+      file("p.csv", (rows + "A5,A@1,y\n").replace("A", command));
+      assertThat(varve.run(command, load).err()).contains("p.csv, line 6", "is unique");
+    }
+    assertThat(varve.ok("query", "[:find (count ?e) . :where [?e :p/id]]", "--sync").at("result"))
+        .isEqualTo(8L);
+  }
+
+  private void refuseAFileThatIsGivenTwice(Shell varve) throws Exception {
+    Files.createSymbolicLink(home.resolve("latest.csv"), Path.of("all.csv"));
+    try (OutputStream packed =
+        new GZIPOutputStream(Files.newOutputStream(home.resolve("all.csv.gz")))) {
+      Files.copy(home.resolve("all.csv"), packed);
+    }
+    assertThat(varve.run("transact", "all.csv", "./all.csv").err()).contains("given twice");
+    for (String other : List.of("latest.csv", "all.csv.gz")) {
+      assertThat(varve.run("import", "--key", "twice", "all.csv", other).err())
+          .contains(other + " is given twice");
+    }
+  }
+
+  /** Returns what follows a heading, cut where code starts and ends. */
+  private static String[] manual(String heading) throws IOException {
+    return Files.readString(Path.of("../../docs/guide/csv.md"))
+        .split(heading, -1)[1]
+        .split("```\\w*", -1);
   }
 
   private String file(String name, String text) throws IOException {

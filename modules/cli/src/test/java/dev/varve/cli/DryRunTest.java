@@ -7,12 +7,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -151,6 +155,43 @@ class DryRunTest {
     assertThat(varve.ok("transact", "--dry-run", "--key", "a", "a.csv").out())
         .contains("would save 1 transaction ", "2 were saved before");
     assertThat(varve.run("import", "--key", "bad", "bad.edn").err()).contains("breaks");
+  }
+
+  @Test
+  void transactIsJudgedAsItsRealRequestsWouldBe() throws Exception {
+    varve.ok("transact", file("one.edn", List.of("[{:db/id \"a\" :x/id 1 :x/n 4111 :x/code 77}]")));
+    String sound = "[{:x/id 2}]";
+    assertAlike("{:data [] :reasn \"x\"}", "reasn");
+    assertAlike("{:data [] :db \"%s\"}".formatted(new UUID(0, 1)), "");
+    assertAlike("[{:db/doc \"%s\"}]".formatted("\\n".repeat(9 << 20)), "too-large");
+    varve.ok("rights enable");
+    List<String> policy =
+        List.of(
+            "[[:db/setPolicy [{:group \"clerks\" :write [\"x/id\"]}]]]",
+            "[[:db/withhold [:x/id 1] :x/n 2]]");
+    varve.ok("transact", file("policy.edn", policy));
+    assertAlike("[[:db/cas [:x/id 1] :x/n 0 1]]", "forbidden");
+    assertAlike("[[:db/add [:x/id 1] :x/n 1]]", null);
+
+    String clerk = varve.ok("token add", "ann", "--role", "write", "--group", "clerks").out();
+    String reader = varve.ok("token add", "bo", "--role", "read").out();
+    varve.export(Map.of("VARVE_TOKEN", clerk));
+    assertAlike(sound, null);
+    assertAlike("[[:db/cas [:x/id 1] :x/code 0 1]]", "forbidden");
+    assertAlike("[{:db/id :x/n :db/index true}]", "forbidden");
+    varve.export(Map.of("VARVE_TOKEN", reader));
+    assertAlike(sound, "role read");
+  }
+
+  /** Takes what the real run's error says, or null if it has none. */
+  private void assertAlike(String transaction, @Nullable String error) throws Exception {
+    String input = file("t.edn", List.of(transaction));
+    Shell.Result dry = varve.run("transact", "--dry-run", input);
+    Shell.Result real = varve.run("transact", input);
+    assertThat(real.status()).as(real.err()).isEqualTo(error == null ? 0 : 1);
+    assertThat(real.err()).contains(Objects.requireNonNullElse(error, ""));
+    assertThat(dry.status()).as(dry.out() + dry.err()).isEqualTo(real.status());
+    assertThat(dry.out()).doesNotContain("is 4111", "is 77");
   }
 
   private Shell.Result dryRun(String key, String file) throws Exception {

@@ -215,6 +215,7 @@ public final class Transactor implements AutoCloseable {
         TxProtocol.REACHES_KEEPERS,
         (_, _) -> KeeperWatch.reachesAny(segments).thenApply(reaches -> reaches && isFollowing));
     network.serve(TxProtocol.SYNC, (_, _) -> writing().sync());
+    network.serve(TxProtocol.MOST_UNINDEXED, (_, _) -> writing().mostUnindexed());
     network.serve(TxProtocol.GO_LIVE, (_, _) -> writing().goLive());
     network.serve(TxProtocol.TAKE_OVER, (_, _) -> takeOver("an operator asked"));
     network.serve(TxProtocol.BEHIND, (caller, shortfall) -> relieve(caller.name(), shortfall));

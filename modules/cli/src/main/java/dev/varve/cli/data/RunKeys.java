@@ -168,8 +168,12 @@ final class RunKeys {
   /** Tells whether the first numbered key holds a transaction of this input. */
   private boolean hasSavedFirst() {
     return items.stream()
-        .anyMatch(
-            item -> item.key().equals(keys.keyOf(1)) && ask(item.key(), item.fields()).isSame());
+        .anyMatch(item -> item.key().equals(keys.keyOf(1)) && holds(item.key(), item.fields()));
+  }
+
+  /** Tells whether this very request is saved under a key. */
+  boolean holds(String key, Map<String, @Nullable Object> request) {
+    return ask(key, request).isSame();
   }
 
   /** An import numbers from 1 even if the bare name is saved, and a run would skip that key. */

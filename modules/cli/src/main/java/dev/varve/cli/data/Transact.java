@@ -14,8 +14,13 @@ import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
+import dev.varve.model.Viewer;
+import dev.varve.peer.imports.RevisedItem;
 import dev.varve.runtime.Host;
 import dev.varve.server.format.Format;
+import dev.varve.server.route.Request;
+import dev.varve.tx.Author;
+import dev.varve.tx.Verdicts;
 import dev.varve.tx.protocol.EncodedRequest;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -26,7 +31,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -78,7 +82,8 @@ public final class Transact implements Callable<Integer> {
     @Override
     public TxRequest request() {
       Map<String, @Nullable Object> own = new HashMap<>(fields);
-      own.keySet().retainAll(List.of("data", "key", "user", "reason"));
+      own.remove("attempt");
+      Request.COMMON.forEach(own::remove);
       if (rows != null) {
         own.put("data", rows.request().data());
       }
@@ -97,6 +102,19 @@ public final class Transact implements Callable<Integer> {
 
     String key() {
       return String.valueOf(fields.get("key"));
+    }
+  }
+
+  /** A transaction that the peer would not pass on to the writer. */
+  private record TurnedAway(String place, VarveException why) implements ImportItem {
+    @Override
+    public TxRequest request() {
+      throw why;
+    }
+
+    @Override
+    public String place(long unused) {
+      return place;
     }
   }
 
@@ -129,8 +147,11 @@ public final class Transact implements Callable<Integer> {
       requireAgreement(lone, "user", user);
       requireAgreement(lone, "reason", reason);
     }
+    if (key != null) {
+      items.forEach(item -> keepFormer(item, keys));
+    }
     if (dryRun) {
-      tryOut(items, keys, inputs);
+      tryOut(client, items, keys, inputs);
       return 0;
     }
     for (int i = 0; i < items.size(); i++) {
@@ -165,11 +186,49 @@ public final class Transact implements Callable<Integer> {
     return 0;
   }
 
-  private void tryOut(List<Item> items, RunKeys keys, List<DataFile> inputs) throws IOException {
-    List<ImportItem> unsaved =
-        items.stream()
-            .filter(item -> (key == null && item.isKeyless()) || !keys.isSaved(item))
-            .collect(Collectors.toList());
+  /** A row that an earlier release read otherwise, and saved, is sent again as it was then. */
+  private static void keepFormer(Item item, RunKeys keys) {
+    TxRequest former = RevisedItem.formerOf(item.rows());
+    if (former != null) {
+      Map<String, @Nullable Object> fields = new HashMap<>(item.fields());
+      fields.put("data", former.data());
+      if (former.user() != null) {
+        fields.put("user", former.user());
+      }
+      if (former.reason() != null) {
+        fields.put("reason", former.reason());
+      }
+      if (!fields.equals(item.fields()) && keys.holds(item.key(), fields)) {
+        item.fields().putAll(fields);
+      }
+    }
+  }
+
+  /** The peer judges each real request as an inquiry, which never commits. */
+  private void tryOut(Client client, List<Item> items, RunKeys keys, List<DataFile> inputs)
+      throws IOException {
+    List<ImportItem> unsaved = new ArrayList<>();
+    for (Item item : items) {
+      try {
+        if (!keys.isSaved(item)) {
+          unsaved.add(item);
+        }
+      } catch (VarveException e) {
+        if (!Verdicts.isVerdict(e) || e instanceof ConflictException) {
+          throw e;
+        }
+        unsaved.add(new TurnedAway(item.place(), e));
+      }
+    }
+    Client.Answer token =
+        client.call("/v1/token", null, Format.JSON, options.limit(new HashMap<>()));
+    String name = String.valueOf(token.field("name"));
+    boolean isAdmin = Objects.equals(token.field("admin"), true);
+    List<String> groups =
+        ((List<?>) Objects.requireNonNull(token.field("groups")))
+            .stream().map(String::valueOf).toList();
+    Viewer viewer = new Viewer(name, groups, Objects.equals(token.field("role"), "admin"));
+    Author author = new Author(name, isAdmin, () -> false, viewer);
     DryRun.Sifter each =
         (made, onNew) -> {
           made.forEach(item -> onNew.accept(item, EncodedRequest.of(item.request())));
@@ -178,7 +237,13 @@ public final class Transact implements Callable<Integer> {
     ClusterDir dir = options.dir.get();
     try (Host host = dir.adminUntilRecovery()) {
       DryRun.run(
-          host, dir.cluster(), options.database.get(), unsaved, DataFile.label(inputs), each);
+          host,
+          dir.cluster(),
+          options.database.get(),
+          unsaved,
+          DataFile.label(inputs),
+          author,
+          each);
     }
   }
 
@@ -190,6 +255,11 @@ public final class Transact implements Callable<Integer> {
         String place = file.name() + (transactions.size() == 1 ? "" : ", transaction " + (i + 1));
         Map<String, @Nullable Object> fields = transactions.get(i);
         items.add(new Item(place, null, items.size() + 1, fields.get("key") == null, fields));
+        try {
+          var _ = dryRun ? null : items.getLast().request();
+        } catch (VarveException e) {
+          throw new VarveException(e.code(), place + ": " + e.getMessage(), e);
+        }
       }
     }
     return items;

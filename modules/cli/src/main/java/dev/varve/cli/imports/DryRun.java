@@ -13,9 +13,12 @@ import dev.varve.model.VarveException;
 import dev.varve.peer.Peer;
 import dev.varve.peer.PeerConfig;
 import dev.varve.peer.WholeDb;
+import dev.varve.peer.imports.Importer;
+import dev.varve.peer.imports.RevisedItem;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
+import dev.varve.tx.Author;
 import dev.varve.tx.Verdicts;
 import dev.varve.tx.protocol.EncodedRequest;
 import dev.varve.tx.rules.KeyIsSaved;
@@ -55,7 +58,12 @@ public final class DryRun {
   private record Fault(long number, String text) {}
 
   /** An item that has been made. It keeps its number, whatever has been left out before it. */
-  private record Made(ImportItem item, long number, TxRequest request) implements ImportItem {
+  private record Made(ImportItem item, long number, TxRequest request) implements RevisedItem {
+    @Override
+    public @Nullable TxRequest formerRequest() {
+      return RevisedItem.formerOf(item);
+    }
+
     @Override
     public String place(long unused) {
       return item.place(number);
@@ -68,8 +76,10 @@ public final class DryRun {
   }
 
   private final Host host;
+  private final Cluster cluster;
   private final ScratchStore store;
   private final String label;
+  private final Author author;
   private final TxRules rules;
   private final long realT;
   private final boolean isLive;
@@ -85,11 +95,14 @@ public final class DryRun {
   private long facts;
   private long notedNs = System.nanoTime();
 
-  private DryRun(Host host, Peer peer, ScratchStore store, String label) {
+  private DryRun(
+      Host host, Cluster cluster, Peer peer, ScratchStore store, String label, Author author) {
     Db real = WholeDb.of(peer, Basis.NEWEST.synced().within(Duration.ofSeconds(30)));
     this.host = host;
+    this.cluster = cluster;
     this.store = store;
     this.label = label;
+    this.author = author;
     rules = new TxRules(null, IdRanges.ALL, host, unused -> {});
     realT = real.t();
     isLive = peer.status().position().live();
@@ -104,6 +117,7 @@ public final class DryRun {
       @Nullable UUID database,
       Iterable<ImportItem> input,
       String label,
+      Author author,
       Sifter sifter)
       throws IOException {
     Cluster direct =
@@ -112,7 +126,7 @@ public final class DryRun {
             cluster.nodes().stream().filter(node -> node.role() != Role.RELAY).toList());
     try (Peer peer = Peer.start(host, direct, PeerConfig.defaults().withDatabase(database));
         ScratchStore store = new ScratchStore()) {
-      new DryRun(host, peer, store, label).run(input, sifter);
+      new DryRun(host, cluster, peer, store, label, author).run(input, sifter);
     }
   }
 
@@ -182,8 +196,13 @@ public final class DryRun {
     }
     try {
       Frame frame =
-          rules.speculate(
-              db, made.request().withKey(request.key()), host.name(), host.wallMicros(), isLive);
+          rules.foretell(
+              db,
+              made.request().withKey(request.key()),
+              author,
+              host.wallMicros(),
+              isLive,
+              () -> Importer.mostUnindexed(host, cluster));
       db = db.accept(frame);
       digests.put(frame.t(), frame.requestDigest());
       facts += frame.datomCount();

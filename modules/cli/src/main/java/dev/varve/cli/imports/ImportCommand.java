@@ -26,6 +26,7 @@ import dev.varve.runtime.Role;
 import dev.varve.runtime.Unit;
 import dev.varve.server.format.Format;
 import dev.varve.storage.Refs;
+import dev.varve.tx.Author;
 import dev.varve.tx.protocol.TxProtocol;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -114,7 +115,14 @@ public final class ImportCommand implements Callable<Integer> {
                   input.reportChanges();
                   return saved;
                 };
-            DryRun.run(host, cluster, database.get(), input, label, asImport);
+            DryRun.run(
+                host,
+                cluster,
+                database.get(),
+                input,
+                label,
+                new Author(host.name(), true),
+                asImport);
           } else {
             new FileImport(host, cluster, input, label, name).run(anyOrder);
           }
@@ -146,7 +154,7 @@ public final class ImportCommand implements Callable<Integer> {
         });
   }
 
-  private Client.Answer pull(Client client, Map<String, @Nullable Object> fields) {
+  private Client.Answer pull(Client client, Map<String, ?> fields) {
     try {
       return client.call("/v1/pull", fields, Format.EDN, PATIENCE);
     } catch (VarveException e) {

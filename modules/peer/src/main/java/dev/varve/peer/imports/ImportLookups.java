@@ -1,7 +1,9 @@
 package dev.varve.peer.imports;
 
+import dev.varve.model.TxRequest;
 import dev.varve.peer.imports.ImportEncoder.Entry;
 import dev.varve.runtime.Host;
+import dev.varve.tx.protocol.EncodedRequest;
 import dev.varve.tx.protocol.SavedKeys.Saved;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,7 +23,11 @@ final class ImportLookups {
    */
   record Found(Entry entry, Saved saved, long displacedT) {
     boolean isSaved() {
-      return saved.t() > 0 && saved.digest() == entry.request().digest();
+      if (saved.t() == 0 || saved.digest() == entry.request().digest()) {
+        return saved.t() > 0;
+      }
+      TxRequest former = RevisedItem.formerOf(entry.item());
+      return former != null && saved.digest() == EncodedRequest.of(former).digest();
     }
   }
 

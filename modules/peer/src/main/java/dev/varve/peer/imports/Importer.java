@@ -142,6 +142,11 @@ public final class Importer {
     return saved;
   }
 
+  /** Asks the writer for {@link TxProtocol#MOST_UNINDEXED}, with an import's patience. */
+  public static long mostUnindexed(Host host, Cluster cluster) {
+    return new Importer(host, cluster, "", unused -> {}).ask(TxProtocol.MOST_UNINDEXED, Unit.UNIT);
+  }
+
   private Import.Progress goOn(
       Import.Progress passed, Supplier<ImportEncoder.@Nullable Entry> rest) {
     progress = passed;

@@ -1,6 +1,5 @@
 package dev.varve.transactor.pipeline;
 
-import dev.varve.db.LiveDb;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
@@ -62,7 +61,7 @@ public final class WriterTerm {
 
   private final Host host;
   private final long epoch;
-  private final LiveDb live;
+  private final CurrentValueCache live;
   private final Preparation preparation;
   private final Retries retries;
   private final SlowAnswers slow;
@@ -357,6 +356,10 @@ public final class WriterTerm {
       throw unavailable("transaction " + t + " has not committed here");
     }
     return host.spawn(() -> retries.labels(t));
+  }
+
+  public CompletableFuture<Long> mostUnindexed() {
+    return CompletableFuture.completedFuture(live.mostInterimValues());
   }
 
   /** An import stops short of slowing other writes. */

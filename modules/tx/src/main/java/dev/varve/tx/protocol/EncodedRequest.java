@@ -89,7 +89,10 @@ public record EncodedRequest(@Nullable String key, byte[] body) {
    */
   public long digest() {
     int start = SetMarks.length(body);
-    return Hashing.xxh3_64().hashBytesToLong(body, start, body.length - start);
+    byte[] unmarked = RowKeys.removed(body, start);
+    return unmarked != null
+        ? Hashing.xxh3_64().hashBytesToLong(unmarked)
+        : Hashing.xxh3_64().hashBytesToLong(body, start, body.length - start);
   }
 
   /**

@@ -260,6 +260,12 @@ public final class TxProtocol {
   /** Returns a committed position that covers everything acknowledged before the call. */
   public static final Rpc<Unit, Position> SYNC = Rpc.open("tx.sync", Unit.class, Position.class);
 
+  /**
+   * Returns the most values with which the writer lets an attribute with no index become unique.
+   */
+  public static final Rpc<Unit, Long> MOST_UNINDEXED =
+      Rpc.restricted("tx.mostUnindexed", Unit.class, Long.class, Role.PEER);
+
   /** Ends importing for good, and returns the first live position. */
   public static final Rpc<Unit, Position> GO_LIVE =
       Rpc.restricted("tx.goLive", Unit.class, Position.class);

@@ -74,6 +74,10 @@ final class Changes {
     changes.reduce(composites);
     changes.retractions.checkNothingIsLeft(changes.net);
     changes.checkUniqueness();
+    if (plan.rows != null) {
+      plan.rows.checkEmptied(plan, resolver);
+      plan.rows.checkParents(reads, plan, resolver, changes.net, changes::existed);
+    }
     if (plan.viewer == null || plan.viewer.admin()) {
       PolicyOperations.check(reads, plan, changes.net);
     }

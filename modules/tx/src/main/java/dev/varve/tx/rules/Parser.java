@@ -20,6 +20,7 @@ import dev.varve.tx.Limits;
 import dev.varve.tx.Place;
 import dev.varve.tx.functions.Calls;
 import dev.varve.tx.protocol.EncodedRequest;
+import dev.varve.tx.protocol.RowKeys;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  *           | [db/cas e a old new] | [db/unchangedSince e t] | [db/adoptTimeZones version]
  *           | [db/enableRights] | [db/setPolicy rules] | [db/withhold e a t v?]
  *           | [db/release e a t v?] | [db/enableConstraints] | [function argument*]
+ *           | [db/rowKeys attribute*]
  * map       = {db/id e, attribute values, namespace/_name entities, db/ensure specs}
  * </pre>
  */
@@ -52,10 +54,14 @@ final class Parser {
           "db/unchangedSince",
           "db/adoptTimeZones",
           "db/enableConstraints",
+          RowKeys.OPERATION,
           PolicyOperations.ENABLE,
           PolicyOperations.SET,
           PolicyOperations.WITHHOLD,
           PolicyOperations.RELEASE);
+
+  private static final String ROW_KEYS =
+      "[db/rowKeys attribute*], first, with one for each later operation";
 
   private final Db db;
   private final @Nullable Calls minded;
@@ -63,6 +69,11 @@ final class Parser {
   private final ValueReader reader;
   private int callDepth;
   private int calls;
+
+  /** The request's {@link RowKeys}, and the key of the row that is being read, if it has one. */
+  private @Nullable List<?> rowKeys;
+
+  private @Nullable Attribute rowKey;
 
   /** Takes what makes its calls, if the data {@link #callsFunctions}. */
   Parser(Db db, @Nullable Calls minded, Plan plan) {
@@ -88,6 +99,11 @@ final class Parser {
   }
 
   void request(TxRequest request) {
+    rowKeys = RowKeys.of(request.data());
+    if (rowKeys != null) {
+      expect(rowKeys.size() == request.data().size(), ROW_KEYS, rowKeys, Place.DATA.at(0));
+      plan.rows = new KeyedRows();
+    }
     operations(request.data(), Place.DATA);
     if (plan.definesBuiltIns && (request.data().size() > 1 || calls > 0)) {
       throw Place.DATA.invalid(
@@ -99,6 +115,13 @@ final class Parser {
     int position = 0;
     for (Object operation : data) {
       Place place = parent.at(position++);
+      if (rowKeys != null && parent.equals(Place.DATA)) {
+        if (position == 1) {
+          continue;
+        }
+        Object key = rowKeys.get(position - 1);
+        rowKey = key == null ? null : reader.attribute(key, place);
+      }
       switch (operation) {
         case Map<?, ?> map -> map(map, place);
         case Unordered set -> throw ValueReader.noOrder(set, "an operation", place);
@@ -131,6 +154,9 @@ final class Parser {
         Ref entity = reader.entity(op.get(1), place);
         Object value = op.size() == 3 ? null : reader.value(attribute, op.get(3), place);
         plan.retracts.add(new Plan.Retract(entity, attribute, value, place));
+        if (rowKey != null) {
+          Objects.requireNonNull(plan.rows).retracts.add(plan.retracts.getLast());
+        }
       }
       case "db/retractEntity", "db.fn/retractEntity" -> {
         expect(op.size() == 2, "[db/retractEntity entity]", op, place);
@@ -185,6 +211,7 @@ final class Parser {
             op.size() == 4 || op.size() == 5, "[db/release entity attribute t value?]", op, place);
         policy(place).release(op);
       }
+      case RowKeys.OPERATION -> throw place.invalid("the form is " + ROW_KEYS);
       default -> call(op, place);
     }
   }
@@ -350,7 +377,16 @@ final class Parser {
       return;
     }
     checkChangeable(attribute, place);
-    Plan.Assert assertion = new Plan.Assert(entity, attribute, value, place);
+    boolean identifies =
+        entity instanceof Ref.Temp && attribute.uniqueness() == Attribute.Uniqueness.IDENTITY;
+    boolean upserts = identifies && (rowKey == null || rowKey.id() == attribute.id());
+    Plan.Assert assertion = new Plan.Assert(entity, attribute, value, upserts, place);
+    if (identifies && !upserts) {
+      Objects.requireNonNull(plan.rows).identities.add(assertion);
+    }
+    if (rowKey != null && attribute.component()) {
+      Objects.requireNonNull(plan.rows).links.add(assertion);
+    }
     plan.asserts.add(assertion);
     plan.subjects.set(entity.slot());
     if (attribute.isUnique()) {

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,7 @@ public final class Plan {
    * An assertion, with what the serial stage asks of each one kept at hand.
    *
    * @param plain whether the value holds no {@link Ref}
-   * @param upserts whether it gives a tempid an identity value
+   * @param upserts whether it gives a tempid an identity value that finds its entity
    */
   record Assert(
       int slot,
@@ -47,15 +48,8 @@ public final class Plan {
                 ? Integer.compare(x.slot, y.slot)
                 : Integer.compare(x.attribute.id(), y.attribute.id());
 
-    Assert(Ref entity, Attribute attribute, Object value, Place place) {
-      this(
-          entity.slot(),
-          entity,
-          attribute,
-          value,
-          Ref.within(value).isEmpty(),
-          entity instanceof Ref.Temp && attribute.uniqueness() == Attribute.Uniqueness.IDENTITY,
-          place);
+    Assert(Ref entity, Attribute attribute, Object value, boolean upserts, Place place) {
+      this(entity.slot(), entity, attribute, value, Ref.within(value).isEmpty(), upserts, place);
     }
   }
 
@@ -87,6 +81,8 @@ public final class Plan {
   final List<Expect> expects = new ArrayList<>();
   final List<UnchangedSince> unchanged = new ArrayList<>();
   final List<Ensure> ensures = new ArrayList<>();
+
+  @Nullable KeyedRows rows;
 
   /** The assertions of unique attributes. */
   final List<Assert> uniques = new ArrayList<>();
@@ -139,13 +135,16 @@ public final class Plan {
   /** Whether it has been {@link Turns#prepare prepared} since its turn sent it back. */
   boolean isPrepared;
 
+  /** Gives the writer's limit to rules that are not a writer's. A speculation has none. */
+  LongSupplier mostUnindexed = () -> Long.MAX_VALUE;
+
   boolean wasSlow;
   boolean changesPolicy;
 
   /** Whether it enables rights or constraints, and so does nothing else. */
   boolean definesBuiltIns;
 
-  /** Whether a constraint has made it read the refs to an entity. */
+  /** Whether a constraint or a row has made it read the refs to an entity. */
   boolean readsRefs;
 
   /** Whether it sets the policy, withholds or releases, even if that changes nothing. */

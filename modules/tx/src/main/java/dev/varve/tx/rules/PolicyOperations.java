@@ -184,7 +184,7 @@ final class PolicyOperations {
   }
 
   private void assertion(Ref holder, Attribute attribute, Object value) {
-    plan.asserts.add(new Plan.Assert(holder, attribute, value, place));
+    plan.asserts.add(new Plan.Assert(holder, attribute, value, false, place));
     plan.subjects.set(holder.slot());
   }
 

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +94,7 @@ final class Reads {
   private final @Nullable CurrentValueCache present;
   private final Map<Integer, Map<UniqueValue, Long>> unindexed = new HashMap<>();
   private final Answers answers;
+  private final LongSupplier mostUnindexed;
   private long retractedBytes;
 
   /**
@@ -116,6 +118,7 @@ final class Reads {
     this.guard = plan.guard(this.db);
     this.notes = plan.notes;
     this.answers = plan.answers;
+    this.mostUnindexed = plan.mostUnindexed;
     this.present = present;
   }
 
@@ -233,9 +236,8 @@ final class Reads {
     }
   }
 
-  /** A speculation holds up nobody, and has no limit. */
   long mostInterimValues() {
-    return present == null ? Long.MAX_VALUE : present.mostInterimValues();
+    return present == null ? mostUnindexed.getAsLong() : present.mostInterimValues();
   }
 
   /** Notes the holders of the expected values, in one pass over each attribute at most. */

@@ -59,6 +59,21 @@ final class Resolver {
         upsert(plan.uniques.get(index), index);
       }
     }
+    finishWork(plan);
+    if (plan.rows != null) {
+      for (Plan.Assert other : plan.rows.identities) {
+        // Another row may name the entity by a value that this one is the first to give it.
+        Plan.Assert namer =
+            claimed.get(new UniqueValue(other.attribute().id(), value(other.value())));
+        if (namer != null && id(namer.entity()) == Ids.NONE) {
+          merge(namer.entity(), other);
+          finishWork(plan);
+        }
+      }
+    }
+  }
+
+  private void finishWork(Plan plan) {
     for (Integer index; (index = work.poll()) != null; ) {
       upsert(plan.uniques.get(index), index);
     }

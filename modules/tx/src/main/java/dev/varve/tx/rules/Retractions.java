@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +59,8 @@ final class Retractions {
 
   /** Retracts entities that exist, with their components and every ref to any of them. */
   void entities(Plan plan, Resolver resolver, FunctionRunner minder) {
-    doomed = withComponents(plan.retractEntities, resolver);
+    Set<KeyedRows.Link> cut = plan.rows == null ? Set.of() : plan.rows.cut(resolver);
+    doomed = withComponents(plan.retractEntities, resolver, cut);
     Limits.Tally ofRefs = new Limits.Tally();
     new TupleRefs(reads, doomed.keySet(), plan.surveys, minder)
         .forEach((fact, target) -> {
@@ -111,7 +113,8 @@ final class Retractions {
   }
 
   /** Returns each entity that goes, with the operation that takes it: a call, if any does. */
-  private Map<Long, Place> withComponents(List<Plan.RetractEntity> named, Resolver resolver) {
+  private Map<Long, Place> withComponents(
+      List<Plan.RetractEntity> named, Resolver resolver, Set<KeyedRows.Link> cut) {
     Map<Long, Place> going = new LinkedHashMap<>();
     Limits.Tally tally = new Limits.Tally();
     for (Plan.RetractEntity retract :
@@ -127,7 +130,8 @@ final class Retractions {
         if (earlier == null) {
           for (Datom fact : db.facts(e)) {
             tally.add(fact.v());
-            if (db.schema().attributeOf(fact.a()).component()) {
+            if (db.schema().attributeOf(fact.a()).component()
+                && !cut.contains(KeyedRows.Link.of(fact))) {
               reached.add((Long) fact.v());
             }
           }

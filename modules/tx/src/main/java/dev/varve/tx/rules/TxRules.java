@@ -46,6 +46,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -151,23 +152,67 @@ public final class TxRules {
       long instantMicros,
       boolean live,
       @Nullable Rights rights) {
+    PolicyCache tried = new PolicyCache();
+    Author anyAdmin =
+        new Author(author, true, () -> false, rights == null ? null : rights.viewer());
+    return speculate(
+        db,
+        request,
+        anyAdmin,
+        instantMicros,
+        live,
+        before -> new WriteGuard(before, rights, tried, true),
+        () -> Long.MAX_VALUE);
+  }
+
+  /**
+   * As {@link #speculate(Db, TxRequest, String, long, boolean)}, with just the verdict that an
+   * author would get from the writer. That can test a guess at a withheld value, so it is only for
+   * a process that may read everything. Each database must follow the one before.
+   *
+   * @param mostUnindexed gives the writer's {@link CurrentValueCache#mostInterimValues}
+   */
+  public Frame foretell(
+      Db db,
+      TxRequest request,
+      Author author,
+      long instantMicros,
+      boolean live,
+      LongSupplier mostUnindexed) {
+    return speculate(
+        db,
+        request,
+        author,
+        instantMicros,
+        live,
+        before -> guard(before, author.viewer()),
+        mostUnindexed);
+  }
+
+  private Frame speculate(
+      Db db,
+      TxRequest request,
+      Author author,
+      long instantMicros,
+      boolean live,
+      Function<Db, WriteGuard> guards,
+      LongSupplier mostUnindexed) {
     EncodedRequest encoded = EncodedRequest.of(request);
     long saved = encoded.key() == null ? Ids.NONE : db.lookup(BuiltIns.TX_KEY, encoded.key());
     if (saved != Ids.NONE) {
       throw new KeyIsSaved(Ids.t(saved));
     }
-    Viewer viewer = rights == null ? null : rights.viewer();
-    PolicyCache tried = new PolicyCache();
+    Viewer viewer = author.viewer();
     TxRequest decoded = encoded.decode();
-    Function<Db, WriteGuard> guards = before -> new WriteGuard(before, rights, tried, true);
     Plan plan =
         parse(db, null, new Plan(db.t(), decoded, encoded.digest(), viewer, guards, null), decoded);
+    plan.mostUnindexed = mostUnindexed;
     List<Datom> last =
         db.t() == 0 ? List.of() : db.facts(Ids.transaction(db.t()), BuiltIns.TX_INSTANT);
     long settled =
         last.isEmpty() ? Position.NEVER : Instants.toMicros((Instant) last.getFirst().v());
     Position after = new Position(db.t(), settled, live);
-    Stamp stamp = new Stamp(new Author(author, true, () -> false, viewer), after, instantMicros);
+    Stamp stamp = new Stamp(author, after, instantMicros);
     return apply(db, plan, stamp, new RecentChanges(0)).frame();
   }
 

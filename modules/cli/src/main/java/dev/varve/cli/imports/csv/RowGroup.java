@@ -2,13 +2,14 @@ package dev.varve.cli.imports.csv;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.varve.api.ImportItem;
 import dev.varve.cli.imports.csv.Table.Change;
 import dev.varve.model.Coercion;
 import dev.varve.model.TxRequest;
 import dev.varve.model.ValueType;
 import dev.varve.model.Values;
 import dev.varve.model.VarveException;
+import dev.varve.peer.imports.RevisedItem;
+import dev.varve.tx.protocol.RowKeys;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,7 +23,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one transaction. */
-record RowGroup(List<Row> rows, @Nullable Instant instant, int bytes) implements ImportItem {
+record RowGroup(List<Row> rows, @Nullable Instant instant, int bytes) implements RevisedItem {
   private static final int MOST_FAULTS = 100;
   private static final Pattern OPERATION = Pattern.compile("data\\[(\\d+)]");
 
@@ -42,14 +43,25 @@ record RowGroup(List<Row> rows, @Nullable Instant instant, int bytes) implements
   @Override
   public TxRequest request() {
     Operations made = new Operations();
-    if (instant != null) {
-      made.data.add(List.of("db/add", "db/tx", "db/txInstant", instant));
-    }
     try {
       return new TxRequest(
           made.data, null, agreed(table -> table.user), agreed(table -> table.reason));
     } catch (RowFault fault) {
       throw fault.refusal();
+    }
+  }
+
+  @Override
+  public @Nullable TxRequest formerRequest() {
+    if (rows.stream().noneMatch(row -> row.table().reader.isOfSheet)) {
+      return null;
+    }
+    List<Row> former =
+        rows.stream().map(row -> new Row(row.table(), row.line(), row.cells(), true)).toList();
+    try {
+      return new RowGroup(former, instant, bytes).request();
+    } catch (VarveException e) {
+      return null;
     }
   }
 
@@ -131,6 +143,33 @@ record RowGroup(List<Row> rows, @Nullable Instant instant, int bytes) implements
           sources.add(one.row());
         }
       }
+      if (instant != null) {
+        data.add(List.of("db/add", "db/tx", "db/txInstant", instant));
+      }
+      if (needsMinding()) {
+        List<@Nullable String> keys = new ArrayList<>(List.of(RowKeys.OPERATION));
+        for (int i = 0; i < data.size(); i++) {
+          Column key = i < sources.size() ? sources.get(i).table().key : null;
+          keys.add(key == null ? null : key.name());
+        }
+        data.addFirst(keys);
+        sources.addFirst(rows.getFirst());
+      }
+    }
+
+    /** Only the writer knows whether the keys of different files name one entity. */
+    private boolean needsMinding() {
+      Table first = rows.getFirst().table();
+      boolean empties = false;
+      boolean hasSeveral = false;
+      for (Row row : rows) {
+        if (row.table().needsMinding) {
+          return true;
+        }
+        empties |= row.table().emptyRetracts;
+        hasSeveral |= !row.table().equals(first);
+      }
+      return empties && hasSeveral;
     }
 
     private Read read(Row row, String tempid) {

@@ -32,6 +32,10 @@ final class Table {
   final List<Column> columns = new ArrayList<>();
   final @Nullable Column key;
   final boolean emptyRetracts;
+
+  /** Whether its rows could reach another entity than their key's, unless the writer minds that. */
+  final boolean needsMinding;
+
   final int transaction;
   final int instant;
   final int user;
@@ -58,6 +62,13 @@ final class Table {
     change = readChanges(mapping, rows);
     readColumns(mapping.object("columns"), rows, schema);
     key = readKey(mapping, rows);
+    needsMinding =
+        key != null
+            && columns.stream()
+                .anyMatch(one ->
+                    one.attribute().isComponent()
+                        || (!one.equals(key)
+                            && one.attribute().uniqueness() == Attribute.Uniqueness.IDENTITY));
   }
 
   /** Reads a cell, which has no value if its column is {@link #NONE}. */
