@@ -48,6 +48,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | [Warming up](warm-up.md) | What a new transactor fetches, and what is left in a commit's tail |
 | [Imports that guess nothing](explicit-imports.md) | Keys as the only identity, the check before saving, and the spool |
 | [CSV, and a dry run](csv.md) | Merging one file for each table, what is never guessed, and trying an import over the real database |
+| [Reading CSV as it was meant](csv-read-as-meant.md) | Evidence by file and column, and what the writer minds for a row with a key |
 | [Declared constraints](constraints.md) | Where they are kept so that 0.6.0 cannot ignore one, and one check for writes, declarations and unique composites |
 | [Keeping refusals for good](refusals-for-good.md) | Refused keys in tables of segments, and erasing replies by deleting their keys |
 | [The type `date`](date-type.md) | Adding a value type without changing past answers, and what older nodes do with it |

@@ -8,8 +8,7 @@ So loading had to need no code, and a fault had to show before anything is saved
 ## Choices
 
 **CSV is one more source of an import's items.** Keys, the check before saving, and going on after a crash are the import's own. That works only if the same files always make the same requests.
-So the reader knows attributes' definitions and never a saved fact. The cost: it cannot find a component's old parent, which needs a `retract` column. And without a `change` column, a row with a new key
-and another entity's second identity value upserts that entity. With one, an insert is a swap from no value, and an update a lookup ref, so the writer refuses both mistakes.
+So the reader knows attributes' definitions and never a saved fact. The cost: it cannot find a component's old parent, which needs a `retract` column. What a row with a key must not do [is left to the writer](csv-read-as-meant.md).
 
 **The parser is Commons CSV.** It refuses text after a closing quote, and tells a quoted cell from a bare one, which PostgreSQL's nulls need. No other was timed, since the writer sets the rate.
 
@@ -55,7 +54,7 @@ The large CSV also loads with `-Xmx128m`, in 281 MB resident.
 
 The dry run of the large CSV foretold the numbers of transactions and facts exactly. It took 110 s, and 179 of processor time. With `-Xmx192m` it ended too, in 372 MB resident and 325 s beside a build. Its temporary file passed 540 MB.
 
-Of 78 variants of one sample (separators, encodings, line ends, titles, spellings of dates and numbers), none was misread. A row of totals is still taken for an entity if all its cells fit their types.
+Of 78 variants of one sample (separators, encodings, line ends, titles, spellings of dates and numbers), none was misread. A row of totals was still taken for an entity, until [W349](bugs/W349-totals-saved.md).
 
 ## What went wrong
 

@@ -1,0 +1,52 @@
+# Reading CSV as it was meant
+
+## The problem
+
+Trials of 0.7.0 found fourteen ways in which a load saved wrong facts and exited with 0. They had two causes. The reader judged each cell alone, though only a column or a file shows how it was written.
+And a row became plain operations, which add and retract, though a row with a key states one entity.
+
+## A file with two readings
+
+The trials proposed nine settings. None was added, since each would leave the default wrong or ask ordinary files for a mapping. The first pass gathers evidence instead, and refuses only on what ordinary files lack.
+
+| Doubt | What raises it | What settles it |
+| --- | --- | --- |
+| No quoting | Beside tabs or bars, a quoted cell whose lines are rows of the right length | A quoted header |
+| Quotes that are text | A quoted cell, and a bare one in its column that needs quotes as much | A quoted header, or `"null": ""` |
+| `COPY`'s escapes | Beside tabs or bars, or under `\N`, a backslash that starts an escape | Any other backslash, a cell that needed its quotes, or `"null": ""` |
+| Thousands | `12.500` | `12.5` or `0.125` in its column, or `"decimal"` |
+| Hexadecimal | A cell of only such digits | A cell of its column that can only be Base64 |
+| Apostrophes | What Varve's writer would make, in a key or after a mark or a quoted header | A cell that it would have marked, or `"null": ""` |
+| Totals | The sum of two rows or more, with no key or a word for one. For a last row, the sum of three | A date, or a full row with a key like the one above |
+
+Rules that were dropped, each for a sound file that it would refuse:
+
+- Whole rows inside quotes, beside commas. An address of two lines in a table of two columns is just that.
+- Any sum with an empty cell beside it. Rows that are numbered have 1 + 2 = 3.
+- A single row above a total. Two rows often have the same year.
+
+So a row of averages is not found, nor a total of one row, nor a file with commas and no quoting. `"null": ""` does not excuse swallowed rows, since it is in the manual's mapping and will be copied.
+
+## A row with a key
+
+The reader knows no saved fact, so the writer must judge. Three ways to tell it were weighed:
+
+| Way | Why, or why not |
+| --- | --- |
+| Other operations for such rows | A load that 0.7.0 left half done would be a `conflict` |
+| A prefix of the request's bytes, as for sets | HTTP has no place for it, and a peer of 0.7.0 would give another digest |
+| A first operation, `db/rowKeys`, that the digest leaves out | Built. A writer of 0.7.0 refuses it as an unknown function |
+
+It is sent only where it matters: for a second identity, a component, or an emptied cell among several files' rows.
+
+A check after resolving was the first plan for second identities. It would refuse what PostgreSQL allows: two rows that exchange a number, or a new row that takes the number of one that is deleted beside it. So the other identities of a keyed row do not upsert at all.
+They still join a row of another file that names the entity by a new value.
+
+An exposure can also move while its old claim is deleted, as `ON UPDATE CASCADE` does when a key changes. A deletion therefore does not follow a link that a keyed row retracts. Other writes are as before.
+
+One reading did change: under a spreadsheet's error as `"null"`, an empty cell was a text. Where a saved digest differs, the loader tries that former request too.
+
+## The audit table
+
+`now()` is when a transaction began, so the recipe sorts by each transaction's last serial number. Two that change one row cannot overlap in that order, since the second waits for the first to commit.
+For two that share no row it may differ from the order of their commits, which the audit table does not hold.
