@@ -201,6 +201,7 @@ final class Input {
         && testedTypes.isEmpty()
         && checks.isEmpty()
         && !isSwitch
+        && !isCutOff
         && beside == null;
   }
 
