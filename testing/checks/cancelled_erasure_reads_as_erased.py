@@ -21,8 +21,8 @@ def check() -> None:
         app.must("erase", ann, "request-1", "u-2")
         backup = keys.backup("backup")
         app.must("erase", bob, "request-2", "u-2")
-        for person in (ann, bob):
-            app.must("cancel", person, "request", "u-2")
+        for person, request in (ann, "request-1"), (bob, "request-2"):
+            app.must("cancel", person, request, "u-2")
             app.must("hold", person, "matter-17", "u-1")
         findings.control(app("open", ann) == "clear Ann", "before the restore the cancelled person opens")
         keys.stop()

@@ -92,7 +92,8 @@ class Postgres:
         """Follows docs/guide/personal-data.md."""
         self.ask("CREATE ROLE varve LOGIN IN ROLE pg_checkpoint")
         self.ask("CREATE DATABASE keys OWNER varve")
-        self.ask("GRANT EXECUTE ON FUNCTION pg_switch_wal TO varve", "keys")
+        functions = "pg_switch_wal, pg_ls_waldir, pg_ls_dir(text), pg_stat_file(text, boolean)"
+        self.ask(f"GRANT EXECUTE ON FUNCTION {functions} TO varve", "keys")
 
     def key_of(self, subject: object) -> bytes:
         """Gives a subject's key as it is stored, which the master key opens."""

@@ -121,7 +121,8 @@ class Stores:
         keys.start()
         keys.sql("CREATE ROLE varve LOGIN IN ROLE pg_checkpoint", "postgres")
         keys.sql("CREATE DATABASE keys OWNER varve", "postgres")
-        keys.sql("GRANT EXECUTE ON FUNCTION pg_switch_wal TO varve")
+        functions = "pg_switch_wal, pg_ls_waldir, pg_ls_dir(text), pg_stat_file(text, boolean)"
+        keys.sql(f"GRANT EXECUTE ON FUNCTION {functions} TO varve")
         return keys
 
     @contextlib.contextmanager

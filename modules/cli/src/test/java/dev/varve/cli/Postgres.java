@@ -1,11 +1,13 @@
 package dev.varve.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.cli.directory.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -13,11 +15,16 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
+import javax.sql.DataSource;
+import org.postgresql.ds.PGPooledConnection;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /** A PostgreSQL of a test's own, with a role that has only the rights that the manual gives. */
 final class Postgres implements AutoCloseable {
+  static final String LISTERS = "pg_ls_waldir(), pg_ls_dir(text), pg_stat_file(text, boolean)";
+
   private static final String PROGRAMS = "/usr/lib/postgresql/15/bin/";
   private static final boolean ROOT = System.getProperty("user.name").equals("root");
 
@@ -26,6 +33,9 @@ final class Postgres implements AutoCloseable {
 
   private final int port = new Ports(0, List.of()).take().port();
   private Process server;
+  private Process standby;
+  private Process pooledBy;
+  private PGPooledConnection pooled;
 
   final Path data = home.resolve("data");
 
@@ -39,6 +49,7 @@ final class Postgres implements AutoCloseable {
         "--auth=trust",
         "--username=postgres",
         "--no-sync",
+        "--wal-segsize=1",
         "-E",
         "UTF8");
     // A kill then loses every commit that did not itself ask to be durable.
@@ -59,7 +70,7 @@ final class Postgres implements AutoCloseable {
     start();
     admin("CREATE ROLE varve LOGIN IN ROLE pg_checkpoint");
     admin("GRANT CREATE ON DATABASE postgres TO varve");
-    admin("GRANT EXECUTE ON FUNCTION pg_switch_wal TO varve");
+    admin("GRANT EXECUTE ON FUNCTION pg_switch_wal, " + LISTERS + " TO varve");
     admin("CHECKPOINT");
   }
 
@@ -67,6 +78,20 @@ final class Postgres implements AutoCloseable {
     PGSimpleDataSource source = new PGSimpleDataSource();
     source.setUrl("jdbc:postgresql://127.0.0.1:%d/postgres?user=%s".formatted(port, user));
     return source;
+  }
+
+  /** Returns a pool of one connection, which is replaced when the server has restarted. */
+  DataSource pool() {
+    return new PGSimpleDataSource() {
+      @Override
+      public Connection getConnection() throws SQLException {
+        if (!server.equals(pooledBy)) {
+          pooled = new PGPooledConnection(source("varve").getConnection(), true);
+          pooledBy = server;
+        }
+        return pooled.getConnection();
+      }
+    };
   }
 
   /** Returns the first column of the rows, if there are any. */
@@ -97,10 +122,66 @@ final class Postgres implements AutoCloseable {
 
   /** Ends every process at once, with nothing written out. */
   void kill() throws Exception {
-    if (server.isAlive()) {
-      run(PROGRAMS + "pg_ctl", "-D", "data", "kill", "QUIT", Long.toString(server.pid()));
-      server.waitFor();
+    kill(server);
+  }
+
+  private void kill(Process process) throws Exception {
+    if (process != null && process.isAlive()) {
+      run(PROGRAMS + "pg_ctl", "-D", "data", "kill", "QUIT", Long.toString(process.pid()));
+      process.waitFor();
     }
+  }
+
+  /** Changes a setting, and waits until new sessions have it. */
+  void set(String name, String value) throws Exception {
+    admin("ALTER SYSTEM SET %s = '%s'".formatted(name, value));
+    admin("SELECT pg_reload_conf()");
+    await("SELECT 1 WHERE current_setting('%s') = '%s'".formatted(name, value));
+  }
+
+  /** Waits until a query has a row. */
+  void await(String query) throws Exception {
+    while (admin(query).isEmpty()) {
+      Thread.sleep(10);
+    }
+  }
+
+  /** Gives it a new synchronous standby, which listens nowhere but on a socket in its folder. */
+  void addStandby(String... settings) throws Exception {
+    killStandby();
+    run("rm", "-rf", "standby");
+    String from = "--dbname=postgresql://postgres@127.0.0.1:" + port;
+    run(PROGRAMS + "pg_basebackup", from, "-D", "standby", "-R", "-N", "--checkpoint=fast");
+    List<String> line = new ArrayList<>(List.of(PROGRAMS + "postgres", "-D", "standby", "-h", ""));
+    line.addAll(List.of("-k", home.toString(), "--wal-retrieve-retry-interval=20"));
+    line.addAll(List.of(settings));
+    standby = launch(line.toArray(String[]::new));
+    set("synchronous_standby_names", "*");
+    await("SELECT 1 FROM pg_stat_replication WHERE sync_state = 'sync' AND state = 'streaming'");
+  }
+
+  void killStandby() throws Exception {
+    kill(standby);
+  }
+
+  /** Loses the primary for good, and puts the standby in its place. */
+  void failOver() throws Exception {
+    kill();
+    killStandby();
+    run("sh", "-c", "rm -rf data && mv standby data && : > data/postgresql.auto.conf");
+    start();
+    admin("SELECT pg_promote()");
+  }
+
+  /** Looks in each file of the primary. */
+  List<Path> filesWith(byte[] bytes) throws Exception {
+    return SealedStores.filesWith(data, new String(bytes, ISO_8859_1));
+  }
+
+  /** Returns a subject's key as it is stored. */
+  byte[] keyOf(UUID subject) throws SQLException {
+    return (byte[])
+        admin("SELECT wrapped FROM varve_seal.keys WHERE subject = '" + subject + "'").getFirst();
   }
 
   void backUp() throws Exception {
@@ -111,18 +192,19 @@ final class Postgres implements AutoCloseable {
 
   void restore() throws Exception {
     kill();
-    run("sh", "-c", "rm -rf data && mv backup data");
+    run("sh", "-c", "rm -rf data && cp -a backup data");
     start();
   }
 
   void dump(Path file) throws Exception {
     run(PROGRAMS + "pg_dump", client(), "--format=custom", "--schema=varve_seal", "--file=dump");
-    Files.copy(home.resolve("dump"), file);
+    Files.move(home.resolve("dump"), file, StandardCopyOption.REPLACE_EXISTING);
   }
 
   void load(Path dump) throws Exception {
-    Files.copy(dump, home.resolve("dump"));
-    run(PROGRAMS + "pg_restore", client(), "--exit-on-error", "dump");
+    Files.write(home.resolve("load"), Files.readAllBytes(dump));
+    admin("DROP SCHEMA IF EXISTS varve_seal CASCADE");
+    run(PROGRAMS + "pg_restore", client(), "--single-transaction", "load");
   }
 
   private String client() {
@@ -133,6 +215,7 @@ final class Postgres implements AutoCloseable {
   public void close() throws IOException {
     try {
       kill();
+      killStandby();
       run("rm", "-rf", home.toString());
     } catch (Exception e) {
       throw new IOException(e);

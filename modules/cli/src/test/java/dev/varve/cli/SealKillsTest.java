@@ -60,8 +60,9 @@ class SealKillsTest {
                 if (method.equals("getConnection")) {
                   modes.set(0);
                 }
-                // The second call of setAutoCommit begins a transaction.
-                boolean inTransaction = modes.addAndGet(method.equals("setAutoCommit") ? 1 : 0) > 1;
+                // Every second call of setAutoCommit begins a transaction.
+                boolean inTransaction =
+                    modes.addAndGet(method.equals("setAutoCommit") ? 1 : 0) % 2 == 0;
                 boolean isStep =
                     method.equals("commit") || (method.equals("execute") && !inTransaction);
                 if (isStep && left.getAndDecrement() == 0) {

@@ -24,16 +24,10 @@ import dev.varve.seal.Opener;
 import dev.varve.seal.Seal;
 import dev.varve.seal.Standing;
 import dev.varve.seal.Standing.State;
-import java.io.IOException;
-import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -192,7 +186,8 @@ class SealTest {
               trips.addAndGet(method.matches("execute.*|commit") ? 1 : 0);
               return call.call();
             });
-    Seal reader = Clocked.seal(varve, counted, stores.master, nowNs::get);
+    Connection current = SealedStores.aged(varve, () -> Duration.ZERO);
+    Seal reader = Clocked.seal(current, counted, stores.master, nowNs::get);
     assertThat(names(reader)).isEqualTo("[Ann, Bo, Cy]");
     erasures.erase(people.get(1), "R-1", "u");
     nowNs.set(Duration.ofMinutes(5).toNanos() - 1);
@@ -383,6 +378,9 @@ class SealTest {
     assertThat(Stream.of(erased, held, reprieved, lost, lostAndErased).map(stores::name))
         .hasToString("[[erased], Bo, Cy, [unavailable], [erased]]");
     assertThat(filesWith(key)).isEmpty();
+    fails(ErrorCode.UNAVAILABLE, "lost the key of " + lost, () -> found(varve.db(), "Di"));
+    erasures.erase(lost, "R-5", "u");
+    assertThat(found(varve.db(), "Di")).isEmpty();
   }
 
   @Test
@@ -486,44 +484,13 @@ class SealTest {
     return new String((byte[]) bytes, ISO_8859_1);
   }
 
-  /** Looks in every file of both stores, with each character standing for a byte. */
   private static List<Path> filesWith(String bytes) {
-    List<Path> found = new ArrayList<>();
-    for (Path folder : List.of(stores.home, stores.postgres.data)) {
-      try {
-        Files.walkFileTree(
-            folder,
-            new SimpleFileVisitor<>() {
-              @Override
-              public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
-                  throws IOException {
-                try {
-                  if (attributes.isRegularFile()
-                      && Files.readString(file, ISO_8859_1).contains(bytes)) {
-                    found.add(file);
-                  }
-                } catch (IOException e) {
-                  return visitFileFailed(file, e);
-                }
-                return FileVisitResult.CONTINUE;
-              }
-
-              // A running store may delete a file at any time.
-              @Override
-              public FileVisitResult visitFileFailed(Path file, IOException e) throws IOException {
-                return e instanceof NoSuchFileException
-                    ? FileVisitResult.CONTINUE
-                    : super.visitFileFailed(file, e);
-              }
-            });
-      } catch (IOException e) {
-        throw new AssertionError(e);
-      }
-    }
-    return found;
+    return Stream.of(stores.home, stores.postgres.data)
+        .flatMap(folder -> SealedStores.filesWith(folder, bytes).stream())
+        .toList();
   }
 
-  private static void fails(ErrorCode code, String words, ThrowingCallable call) {
+  static void fails(ErrorCode code, String words, ThrowingCallable call) {
     assertThatThrownBy(call)
         .hasMessageContaining(words)
         .isInstanceOfSatisfying(VarveException.class, e -> assertThat(e.code()).isEqualTo(code));

@@ -1,20 +1,31 @@
 package dev.varve.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
+import dev.varve.api.PeerStatus;
 import dev.varve.peer.Varve;
 import dev.varve.seal.Opened;
 import dev.varve.seal.Seal;
+import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.security.SecureRandom;
 import java.sql.PreparedStatement;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import javax.sql.DataSource;
 
 /** A cluster of processes and a key store, set up by the commands. */
@@ -91,8 +102,10 @@ final class SealedStores {
 
   /**
    * Shows a watcher every call on an object, and on the connections and statements that it gives.
+   * Running the statement COMMIT is shown as a call of {@code commit}.
    */
   static <T> T watched(Class<T> type, Object target, Watcher watcher) {
+    boolean commits = target instanceof PreparedStatement && target.toString().equals("COMMIT");
     return type.cast(
         Proxy.newProxyInstance(
             SealedStores.class.getClassLoader(),
@@ -100,7 +113,7 @@ final class SealedStores {
             (_, method, arguments) -> {
               Object result =
                   watcher.around(
-                      method.getName(),
+                      commits && method.getName().equals("execute") ? "commit" : method.getName(),
                       () -> {
                         try {
                           return method.invoke(target, arguments);
@@ -112,6 +125,54 @@ final class SealedStores {
                   ? watched(method.getReturnType(), result, watcher)
                   : result;
             }));
+  }
+
+  /** Returns a peer that says that it was last current so long ago. */
+  static Connection aged(Connection varve, Supplier<Duration> age) {
+    return watched(
+        Connection.class,
+        varve,
+        (_, call) -> {
+          Object result = call.call();
+          return result instanceof PeerStatus it
+              ? new PeerStatus(it.position(), 0, 0, null, age.get(), null)
+              : result;
+        });
+  }
+
+  /** Looks in every file under a folder, with each character standing for a byte. */
+  static List<Path> filesWith(Path folder, String bytes) {
+    List<Path> found = new ArrayList<>();
+    try {
+      Files.walkFileTree(
+          folder,
+          new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
+                throws IOException {
+              try {
+                if (attributes.isRegularFile()
+                    && Files.readString(file, ISO_8859_1).contains(bytes)) {
+                  found.add(file);
+                }
+              } catch (IOException e) {
+                return visitFileFailed(file, e);
+              }
+              return FileVisitResult.CONTINUE;
+            }
+
+            // A running store may delete a file at any time.
+            @Override
+            public FileVisitResult visitFileFailed(Path file, IOException e) throws IOException {
+              return e instanceof NoSuchFileException
+                  ? FileVisitResult.CONTINUE
+                  : super.visitFileFailed(file, e);
+            }
+          });
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
+    return found;
   }
 
   void stop() throws Exception {

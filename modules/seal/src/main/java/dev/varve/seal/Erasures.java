@@ -1,17 +1,24 @@
 package dev.varve.seal;
 
-import dev.varve.api.Database;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
+import dev.varve.seal.Graces.Grace;
+import dev.varve.seal.KeyStore.Row;
+import dev.varve.seal.KeyStore.Settings;
 import dev.varve.seal.Standing.Action;
 import dev.varve.seal.Standing.State;
 import dev.varve.seal.Standing.Step;
+import dev.varve.seal.Standing.Steps;
+import dev.varve.seal.StepFacts.Written;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -21,21 +28,37 @@ import org.jspecify.annotations.Nullable;
  * Holds and erasures. Thread-safe.
  *
  * <p>The key store decides each step under a lock on the subject's row, and the call returns once
- * the step is a fact in Varve too. A refusal is {@code FORBIDDEN}, or {@code INVALID} for an
- * unknown subject. After any other failure the step may have been taken: call again, which takes
- * none twice.
+ * the step is a fact in Varve too. A call that is {@code FORBIDDEN} or {@code INVALID} has taken no
+ * step. After any other failure the step may have been taken: call again, which takes none twice.
  */
 public final class Erasures {
-  private static final String STEPS = "SELECT unnest(steps) FROM varve_seal.keys ";
+  /** A sweep holds the steps of so many subjects at a time. */
+  private static final int BATCH = 500;
+
+  private static final String WITH_STEPS =
+      "SELECT subject FROM varve_seal.keys WHERE subject >= ? AND steps <> '{}' ORDER BY 1 LIMIT "
+          + BATCH;
 
   private record Request(Action action, String reference, String user) {
     // A step that Varve refused could never be recorded.
     Request {
-      if (!Stream.of(reference, user).allMatch(name -> name.matches("[^\\p{Cc}\\p{Cs}]{1,200}"))) {
+      if (!Stream.of(Seal.required(reference, "reference"), Seal.required(user, "user"))
+          .allMatch(name -> name.matches("[^\\p{Cc}\\p{Cs}]{1,200}"))) {
         throw VarveException.invalid("a reference or a user is 1 to 200 printable characters");
       }
     }
+
+    Step of(UUID subject, Instant at) {
+      return new Step(subject, at, action, reference, user);
+    }
   }
+
+  /**
+   * What Varve says to a call.
+   *
+   * @param refusal why it would not save the step, or null
+   */
+  private record InVarve(Written steps, Collection<Grace> graces, @Nullable String refusal) {}
 
   private final Seal seal;
   private final KeyStore store;
@@ -45,12 +68,18 @@ public final class Erasures {
     this.store = seal.store;
   }
 
-  /** Sets up the key store, or changes how long an erased key stays before a sweep destroys it. */
+  /**
+   * Sets up the key store, or changes how long an erased key stays before a sweep destroys it. A
+   * longer grace also holds for the erasures that are under way, and a shorter one does not.
+   */
   public void init(Duration grace) {
-    if (grace.isNegative()) {
+    if (Seal.required(grace, "grace").isNegative()) {
       throw VarveException.invalid("the grace cannot be negative");
     }
+    StepFacts facts = StepFacts.newest(seal.varve);
     store.call(KeyStore.SLOW_MS, sql -> sql.transact(tx -> store.create(tx, grace)));
+    settleGraces(facts, store.upgraded(), grace);
+    seal.inventory.complete();
   }
 
   /** Forbids erasing a subject until this matter's hold is lifted. An erased one is refused. */
@@ -58,6 +87,7 @@ public final class Erasures {
     return settle(subject, new Request(Action.HOLD, matter, user));
   }
 
+  /** Ends one matter's hold. A matter for which the subject was never held is invalid. */
   public Standing lift(UUID subject, String matter, String user) {
     return settle(subject, new Request(Action.LIFT, matter, user));
   }
@@ -67,7 +97,10 @@ public final class Erasures {
     return settle(subject, new Request(Action.ERASE, request, user));
   }
 
-  /** Takes back an erasure whose key is not destroyed yet. */
+  /**
+   * Takes back one request to erase, unless the key is destroyed. The key is enabled once none
+   * stands. A request that was never made is invalid.
+   */
   public Standing cancel(UUID subject, String request, String user) {
     return settle(subject, new Request(Action.CANCEL, request, user));
   }
@@ -77,74 +110,106 @@ public final class Erasures {
   }
 
   /**
-   * Gives each store the steps that only the other has, and destroys the keys whose grace is over.
-   * Run it daily, and after restoring either store.
+   * Gives each store what only the other has, and destroys the keys whose grace is over. Run it
+   * daily, and after restoring either store.
    *
    * @return how many keys have left the key store's files
    */
   public int sweep() {
-    Set<Step> inVarve = facts().read(null);
-    Set<Step> inStore = store.call(KeyStore.SLOW_MS, sql -> steps(sql, ""));
-    Stream.concat(inVarve.stream(), inStore.stream())
-        .filter(step -> !inVarve.contains(step) || !inStore.contains(step))
-        .map(Step::subject)
-        .distinct()
-        .forEach(this::status);
-    for (Step step : store.call(KeyStore.SLOW_MS, sql -> steps(sql, "WHERE state = 'DISABLED'"))) {
-      settle(step.subject(), new Request(Action.DESTROY, "sweep", "sweep"));
+    StepFacts facts = StepFacts.newest(seal.varve);
+    Graces graces = settleGraces(facts, store.upgraded(), null);
+    Iterator<UUID> inVarve = facts.subjects().iterator();
+    while (inVarve.hasNext()) {
+      Set<UUID> batch = new HashSet<>();
+      while (inVarve.hasNext() && batch.size() < BATCH) {
+        batch.add(inVarve.next());
+      }
+      sweep(batch, graces);
     }
-    return store.call(KeyStore.SLOW_MS, Scrubber::scrub);
+    List<UUID> batch = List.of(new UUID(0, 0));
+    do {
+      UUID from = batch.getLast();
+      batch =
+          store.call(
+              KeyStore.SLOW_MS,
+              sql -> sql.rows(WITH_STEPS, row -> row.getObject(1, UUID.class), from));
+      sweep(batch, graces);
+    } while (batch.size() == BATCH);
+    int destroyed = store.call(KeyStore.SLOW_MS, Scrubber::scrub);
+    seal.inventory.sweep();
+    return destroyed;
   }
 
-  /**
-   * Returns those subjects that the key store may call live only because it was restored. It needs
-   * no writer, and asks the key store only about subjects that were once erased.
-   */
-  List<UUID> revived(List<UUID> subjects) {
-    Database db = seal.varve.db();
-    return StepFacts.everErased(db, subjects).stream()
-        .filter(subject -> {
-          Set<Step> inVarve = facts().read(db, subject);
-          List<Step> steps = store.call(KeyStore.QUICK_MS, sql -> merged(sql, subject, inVarve));
-          return Standing.of(steps).state() != State.LIVE;
-        })
-        .toList();
+  private void sweep(Collection<UUID> subjects, Graces graces) {
+    KeyStore.Rows rows = store.fetch(subjects);
+    Written inVarve =
+        new StepFacts(seal.varve.db()).steps(subjects).check(rows.settings().secret());
+    for (UUID subject : subjects) {
+      Row row = rows.of(subject);
+      Steps steps = inVarve.with(row);
+      if (steps.isDue(graces, rows.settings().now())) {
+        settle(subject, new Request(Action.DESTROY, "sweep", "sweep"));
+      } else if (!steps.oldestFirst().equals(row.steps()) || !inVarve.lacks(steps).isEmpty()) {
+        settle(subject, null);
+      }
+    }
   }
 
   /** Either store may have been restored, so a request is judged by the steps of both. */
   private Standing settle(UUID subject, @Nullable Request request) {
-    StepFacts facts = facts();
-    Set<Step> inVarve = facts.read(subject);
-    List<Step> steps =
-        store.call(
-            KeyStore.QUICK_MS, sql -> sql.transact(tx -> decide(tx, subject, inVarve, request)));
-    seal.keys.forget(subject);
-    steps.stream().filter(step -> !inVarve.contains(step)).forEach(facts::write);
-    return Standing.of(steps);
+    List<UUID> subjects = List.of(Seal.required(subject, "subject"));
+    StepFacts facts = StepFacts.newest(seal.varve);
+    Settings settings = store.call(KeyStore.QUICK_MS, store::settings);
+    Secret secret = settings.secret();
+    Map<Grace, Boolean> graces = facts.graces(secret);
+    if (request != null
+        && request.action == Action.ERASE
+        && !graces.keySet().containsAll(settings.graces().oldestFirst())) {
+      settleGraces(facts, store.upgraded(), null);
+    }
+    String refusal =
+        request == null
+            ? null
+            : facts.refusal(StepFacts.request(secret, request.of(subject, settings.now())));
+    InVarve inVarve = new InVarve(facts.steps(subjects).check(secret), graces.keySet(), refusal);
+    Steps steps;
+    try {
+      steps =
+          seal.inventory.whenWhole(
+              sql -> sql.transact(tx -> decide(tx, subject, inVarve, request)));
+    } finally {
+      seal.keys.forget(subject);
+    }
+    inVarve.steps.lacks(steps).forEach(step -> write(StepFacts.request(secret, step)));
+    return steps.standing();
   }
 
-  private List<Step> decide(Sql sql, UUID subject, Set<Step> inVarve, @Nullable Request request)
+  private Steps decide(Sql sql, UUID subject, InVarve inVarve, @Nullable Request request)
       throws SQLException {
-    if (!inVarve.isEmpty()) {
+    if (inVarve.steps.bySubject().containsKey(subject)) {
       sql.run("INSERT INTO varve_seal.keys (subject) VALUES (?) ON CONFLICT DO NOTHING", subject);
     }
-    String lock = "SELECT FROM varve_seal.keys WHERE subject = ? FOR UPDATE";
-    if (sql.rows(lock, row -> row, subject).isEmpty()) {
+    List<Row> locked = store.lock(sql, subject);
+    Settings settings = store.settings(sql);
+    if (locked.isEmpty()) {
+      Inventory.requireWhole(settings);
       throw VarveException.invalid("the key store has no subject " + subject);
     }
-    List<Step> steps = merged(sql, subject, inVarve);
+    Steps steps = inVarve.steps.with(locked.getFirst());
     if (request != null) {
-      Instant now = sql.rows("SELECT now()", row -> row.getTimestamp(1).toInstant()).getFirst();
-      // Steps keep their order even if the clock goes back.
-      Instant next = steps.isEmpty() ? now : steps.getLast().at().plusNanos(1_000);
-      Instant at = next.isAfter(now) ? next : now;
-      Step step = new Step(subject, at, request.action, request.reference, request.user);
-      if (Standing.of(steps).needs(step, now.minus(store.settings(sql).grace()))) {
-        steps.add(step);
+      List<Step> earlier = steps.oldestFirst();
+      Instant last = earlier.isEmpty() ? Instant.EPOCH : earlier.getLast().at();
+      Step step = request.of(subject, KeyStore.after(last, settings.now()));
+      if (steps.needs(step, settings.graces().with(inVarve.graces), settings.now())) {
+        if (inVarve.refusal != null) {
+          throw VarveException.invalid(
+              "the step was not taken, since Varve could not record it: " + inVarve.refusal);
+        }
+        steps = Steps.of(earlier, List.of(step));
       }
     }
-    State state = Standing.of(steps).state();
-    String[] texts = steps.stream().map(Step::text).toArray(String[]::new);
+    State state = steps.standing().state();
+    String[] texts = steps.oldestFirst().stream().map(Step::text).toArray(String[]::new);
     String update = "UPDATE varve_seal.keys SET state = ?, steps = ? WHERE subject = ?";
     sql.run(update, state.name(), texts, subject);
     if (state == State.DESTROYED) {
@@ -154,20 +219,40 @@ public final class Erasures {
     return steps;
   }
 
-  private StepFacts facts() {
-    return new StepFacts(seal.varve, store.call(KeyStore.QUICK_MS, store::settings));
+  /** Gives both stores every grace, and a new one if there is one. */
+  private Graces settleGraces(StepFacts facts, Settings known, @Nullable Duration next) {
+    Map<Grace, Boolean> inVarve = facts.graces(known.secret());
+    Sql.Work<Sql, Graces> merge =
+        tx -> {
+          tx.run("SELECT FROM varve_seal.store FOR UPDATE");
+          Settings settings = store.settings(tx);
+          Graces both = settings.graces().with(inVarve.keySet());
+          Graces all = next == null ? both : both.changedTo(next.toSeconds(), settings.now());
+          String update = "UPDATE varve_seal.store SET graces = ?, grace_seconds = ?";
+          tx.run(update, all.text(), all.oldestFirst().getLast().seconds());
+          return all;
+        };
+    Graces graces = store.call(KeyStore.QUICK_MS, sql -> sql.transact(merge));
+    for (Grace grace : graces.oldestFirst()) {
+      TxRequest request = StepFacts.request(known.secret(), grace);
+      // During a dated import nobody can be erased, and the first erasure after it comes here.
+      if (!inVarve.getOrDefault(grace, false) && facts.refusal(request) == null) {
+        write(request);
+      }
+    }
+    return graces;
   }
 
-  /** Returns a subject's steps in both stores, oldest first. */
-  private static List<Step> merged(Sql sql, UUID subject, Set<Step> inVarve) throws SQLException {
-    Set<Step> both = steps(sql, "WHERE subject = ?", subject);
-    both.addAll(inVarve);
-    List<Step> steps = new ArrayList<>(both);
-    steps.sort(Comparator.comparing(Step::at));
-    return steps;
-  }
-
-  private static Set<Step> steps(Sql sql, String where, Object... with) throws SQLException {
-    return new HashSet<>(sql.rows(STEPS + where, row -> Step.parse(row.getString(1)), with));
+  /** The key store has decided, so Varve's refusal must not read as the call's. */
+  private void write(TxRequest request) {
+    try {
+      seal.varve.transact(request);
+    } catch (VarveException e) {
+      throw new VarveException(
+          e.code() == ErrorCode.UNKNOWN_OUTCOME ? e.code() : ErrorCode.UNAVAILABLE,
+          "the key store has a step that Varve has yet to record, so run this again: "
+              + e.getMessage(),
+          e);
+    }
   }
 }

@@ -22,16 +22,30 @@ final class Key {
   static final int BYTES = 64;
   private static final int MAGIC = 0x56534501;
   private static final int HEADER_BYTES = 20;
+  private static final int TAG_BYTES = 16;
   private static final int PADDED_TO = 32;
 
   private final AesSiv cipher;
+  private final int length;
 
   Key(byte[] secret) {
+    length = secret.length;
     try {
       cipher = new AesSiv(secret);
     } catch (GeneralSecurityException e) {
-      throw VarveException.invalid("a master key has " + BYTES + " bytes, not " + secret.length);
+      throw wrongLength(secret.length);
     }
+  }
+
+  /** The cipher also takes half the length, and a store of 0.7.0 may be under such a key. */
+  void requireFullLength() {
+    if (length != BYTES) {
+      throw wrongLength(length);
+    }
+  }
+
+  private static VarveException wrongLength(int length) {
+    return VarveException.invalid("a master key has " + BYTES + " bytes, not " + length);
   }
 
   /** Refuses a text that would not come back as it is. */
@@ -42,8 +56,16 @@ final class Key {
     return text.getBytes(UTF_8);
   }
 
+  static int sealedLength(byte[] clear) {
+    return HEADER_BYTES + TAG_BYTES + paddedLength(clear);
+  }
+
+  private static int paddedLength(byte[] clear) {
+    return (clear.length / PADDED_TO + 1) * PADDED_TO;
+  }
+
   byte[] seal(UUID subject, int attribute, byte[] clear) {
-    byte[] padded = Arrays.copyOf(clear, (clear.length / PADDED_TO + 1) * PADDED_TO);
+    byte[] padded = Arrays.copyOf(clear, paddedLength(clear));
     padded[clear.length] = (byte) 0x80;
     byte[] bound = binding(subject, attribute);
     try {

@@ -24,6 +24,9 @@ public final class Opener {
   private final @Nullable Object result;
   private final Map<UUID, Opened> failed = new HashMap<>();
 
+  /** The result's keys, once any was fetched. The process's cache may have no room for them. */
+  private Map<UUID, KeyCache.Held> kept = Map.of();
+
   Opener(Seal seal, Database db, @Nullable Object result) {
     this.seal = seal;
     this.db = db;
@@ -44,30 +47,39 @@ public final class Opener {
     if (!(value instanceof Bytes sealed)) {
       throw VarveException.invalid("a sealed value is of the class Bytes");
     }
-    KeyCache.Held key = seal.keys.get(subject);
+    KeyCache.Held key = held(Seal.required(subject, "subject"));
     if (key == null && !failed.containsKey(subject)) {
       key = fetchAllWith(subject);
     }
     return key == null ? failed.get(subject) : key.open(id, sealed);
   }
 
+  private KeyCache.@Nullable Held held(UUID subject) {
+    KeyCache.Held key = seal.keys.get(subject);
+    return key != null ? key : seal.keys.unlessOld(kept.get(subject));
+  }
+
   private KeyCache.@Nullable Held fetchAllWith(UUID subject) {
-    Set<UUID> wanted = new HashSet<>();
+    Set<UUID> wanted = new HashSet<>(Set.of(subject));
     gather(result, wanted);
-    wanted.removeIf(other -> seal.keys.get(other) != null || failed.containsKey(other));
-    wanted.add(subject);
-    Map<UUID, KeyCache.Held> fetched = Map.of();
-    Opened failure = new Opened.Unavailable("the key store has no such subject");
+    wanted.removeAll(failed.keySet());
+    Map<UUID, KeyCache.Held> keys = new HashMap<>();
+    for (UUID one : wanted) {
+      keys.compute(one, (unused, none) -> held(one));
+    }
+    wanted.removeAll(keys.keySet());
+    Opened failure = new Opened.Unavailable("the key store lacks the subject's key");
     try {
-      fetched = seal.keys.fetch(wanted);
+      keys.putAll(seal.keys.fetch(wanted));
     } catch (VarveException e) {
       failure = new Opened.Unavailable(e.getMessage());
     }
-    wanted.removeAll(fetched.keySet());
+    wanted.removeAll(keys.keySet());
     for (UUID missing : wanted) {
       failed.put(missing, failure);
     }
-    return fetched.get(subject);
+    kept = keys;
+    return keys.get(subject);
   }
 
   private static void gather(@Nullable Object data, Set<UUID> subjects) {

@@ -4,10 +4,18 @@ import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.model.Attribute;
 import dev.varve.model.Bytes;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.Keyword;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
-import dev.varve.seal.KeyStore.Entry;
+import dev.varve.seal.KeyStore.Settings;
+import dev.varve.seal.Standing.State;
+import dev.varve.seal.Standing.Steps;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -22,9 +30,12 @@ import org.jspecify.annotations.Nullable;
 public final class Seal {
   private record Found(long entity) {}
 
+  private record Value(Bytes bytes) {}
+
   final Connection varve;
   final KeyStore store;
   final KeyCache keys;
+  final Inventory inventory;
 
   /**
    * Makes no call, so an application can start while the key store is down.
@@ -41,8 +52,9 @@ public final class Seal {
     this.varve = varve;
     var lineage = varve.info().lineage();
     UUID origin = lineage.isEmpty() ? varve.info().id() : lineage.getFirst().parent();
-    this.store = new KeyStore(keyStore, new Key(masterKey), origin);
+    this.store = new KeyStore(keyStore, new Key(required(masterKey, "master key")), origin);
     this.keys = new KeyCache(this::fetch, clockNs);
+    this.inventory = new Inventory(varve, store);
   }
 
   /**
@@ -50,16 +62,44 @@ public final class Seal {
    * same bytes. The subject's key is made at its first use, and is durable on return.
    *
    * @throws VarveException {@code FORBIDDEN} if the subject is erased, {@code UNAVAILABLE} if the
-   *     key store fails
+   *     key store fails or has lost the key, or if the peer is five minutes behind
    */
   public Bytes seal(UUID subject, String attribute, String text) {
     int id = idOf(varve.db(), attribute);
-    if (!erasures().revived(List.of(subject)).isEmpty()) {
-      throw KeyStore.erased(subject);
+    byte[] clear = Key.encode(required(text, "text"));
+    var unused = StepFacts.age(varve);
+    StepFacts facts = new StepFacts(varve.db());
+    StepFacts.Unchecked inVarve = facts.steps(List.of(required(subject, "subject")));
+    Sql.Work<Sql, Key> save =
+        tx -> {
+          Scrubber.checkSealing(tx);
+          Settings settings = store.settings(tx);
+          Key key = take(tx, settings, subject, inVarve);
+          String insert = "INSERT INTO varve_seal.hashes VALUES (?, ?) ON CONFLICT DO NOTHING";
+          tx.run(insert, subject, settings.secret().hash(id, text));
+          inventory.advance(tx, settings, facts.db());
+          return key;
+        };
+    Key key = inventory.whenWhole(sql -> sql.transact(save));
+    return Bytes.copyOf(key.seal(subject, id, clear));
+  }
+
+  /** Keeps a new key only for a subject that is known never to have had one. */
+  private Key take(Sql tx, Settings settings, UUID subject, StepFacts.Unchecked inVarve)
+      throws SQLException {
+    KeyStore.Taken taken = store.take(tx, subject);
+    Steps steps = inVarve.check(settings.secret()).with(taken.row());
+    if (steps.standing().state() != State.LIVE) {
+      throw new VarveException(ErrorCode.FORBIDDEN, subject + " is erased");
     }
-    return Bytes.copyOf(
-        store.call(
-            KeyStore.QUICK_MS, sql -> sql.transact(tx -> store.seal(tx, subject, id, text))));
+    Key key = store.key(taken.row());
+    if (key == null || (taken.isNew() && !steps.oldestFirst().isEmpty())) {
+      throw lost(subject, "Restore a copy that has it, or give the person a new UUID");
+    }
+    if (taken.isNew()) {
+      Inventory.requireWhole(settings);
+    }
+    return key;
   }
 
   /**
@@ -79,41 +119,77 @@ public final class Seal {
   /**
    * Returns the entities that have exactly this text in {@code db}, but for erased subjects' texts.
    *
-   * @throws VarveException {@code UNAVAILABLE} if the key store fails
+   * @throws VarveException {@code UNAVAILABLE} if the key store fails, if the peer is five minutes
+   *     behind, or if a value whose key is lost may be this text
    */
   public List<Long> find(Database db, String attribute, String text) {
     int id = idOf(db, attribute);
-    List<byte[]> values =
-        entries(sql -> store.holders(sql, id, text)).stream()
-            .filter(holder -> !holder.erased())
-            .map(holder -> holder.seal(id, text))
-            .toList();
-    String query = "[:find ?e :in $ [?v ...] :where [?e " + Keyword.of(attribute) + " ?v]]";
-    return db.query(Found.class, query, values).stream().map(Found::entity).toList();
+    byte[] clear = Key.encode(required(text, "text"));
+    Inventory.Holders holders = inventory.whenWhole(sql -> inventory.holders(sql, id, text));
+    KeyCache.Fetched keys = fetch(holders.subjects());
+    String where = ":where [?e " + Keyword.of(attribute) + " ?v]]";
+    Set<UUID> lost = new HashSet<>(holders.subjects());
+    lost.removeIf(subject -> keys.live().containsKey(subject) || keys.erased().contains(subject));
+    if (!lost.isEmpty()) {
+      for (Value value :
+          db.query(Value.class, "[:find ?v :in $ [?e ...] " + where, holders.unread())) {
+        UUID subject = Key.subjectOf(value.bytes);
+        if (subject != null
+            && lost.contains(subject)
+            && value.bytes.length() == Key.sealedLength(clear)) {
+          throw lost(subject, "Its value may be this text: replace that, or erase the subject");
+        }
+      }
+    }
+    List<byte[]> values = new ArrayList<>();
+    keys.live().forEach((subject, key) -> values.add(key.seal(subject, id, clear)));
+    return db.query(Found.class, "[:find ?e :in $ [?v ...] " + where, values).stream()
+        .map(Found::entity)
+        .toList();
   }
 
   public Erasures erasures() {
     return new Erasures(this);
   }
 
-  private List<Entry> fetch(Set<UUID> subjects) {
-    return entries(sql -> store.fetch(sql, subjects));
+  /** Asks both stores, and needs no writer. */
+  private KeyCache.Fetched fetch(Set<UUID> subjects) {
+    Duration age = StepFacts.age(varve);
+    StepFacts facts = new StepFacts(varve.db());
+    KeyCache.Fetched fetched = new KeyCache.Fetched(new HashMap<>(), new HashSet<>(), age);
+    if (subjects.isEmpty()) {
+      return fetched;
+    }
+    KeyStore.Rows rows = store.fetch(subjects);
+    List<UUID> undecided = subjects.stream().filter(it -> !rows.of(it).isDestroyed()).toList();
+    StepFacts.Written inVarve = facts.steps(undecided).check(rows.settings().secret());
+    for (UUID subject : subjects) {
+      KeyStore.Row row = rows.of(subject);
+      if (inVarve.with(row).standing().state() == State.LIVE) {
+        fetched.live().compute(subject, (unused, none) -> store.key(row));
+      } else {
+        fetched.erased().add(subject);
+      }
+    }
+    return fetched;
   }
 
-  /** Reads rows of the key store, as they will be once it has all of Varve's erasures. */
-  private List<Entry> entries(Sql.Work<Sql, List<Entry>> read) {
-    List<Entry> rows = store.call(KeyStore.QUICK_MS, read);
-    List<UUID> revived =
-        erasures().revived(rows.stream().filter(row -> !row.erased()).map(Entry::subject).toList());
-    return rows.stream()
-        .map(row -> revived.contains(row.subject()) ? new Entry(row.subject(), true, null) : row)
-        .toList();
+  private static VarveException lost(UUID subject, String remedy) {
+    return new VarveException(
+        ErrorCode.UNAVAILABLE, "the key store has lost the key of " + subject + ". " + remedy);
+  }
+
+  static <T> T required(@Nullable T argument, String name) {
+    if (argument == null) {
+      throw VarveException.invalid("the " + name + " cannot be null");
+    }
+    return argument;
   }
 
   /** A name may be newer than the value that was read. */
   int idOf(Database db, String name) {
     // Checking the spelling takes longer than opening a value, so only a miss does.
-    Attribute attribute = db.schema().attribute(new Keyword(name));
+    Attribute attribute = db.schema().attribute(new Keyword(required(name, "attribute")));
     if (attribute == null) {
       attribute = varve.db().schema().attribute(Keyword.of(name));
     }

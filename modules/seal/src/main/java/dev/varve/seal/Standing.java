@@ -4,15 +4,22 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * What a subject's steps add up to. It depends on nothing else, so either store can be brought up
  * to date by giving it the steps that it lacks.
  *
- * @param since when the key came into its state, or {@link Instant#EPOCH} if it has had no other
+ * @param since when the key came into its state, or {@link Instant#EPOCH} if it has had no other.
+ *     For a disabled key, that is the date of the oldest request that stands
  * @param holds the matters for which the subject is held
  */
 public record Standing(State state, Instant since, Set<String> holds) {
@@ -44,33 +51,87 @@ public record Standing(State state, Instant since, Set<String> holds) {
     }
   }
 
-  static Standing of(Collection<Step> oldestFirst) {
-    Standing now = new Standing(State.LIVE, Instant.EPOCH, new TreeSet<>());
-    for (Step step : oldestFirst) {
-      switch (step.action) {
-        case HOLD -> now.holds.add(step.reference);
-        case LIFT -> now.holds.remove(step.reference);
-        case ERASE -> now = now.become(State.DISABLED, step);
-        case CANCEL -> now = now.become(State.LIVE, step);
-        case DESTROY -> now = now.become(State.DESTROYED, step);
-      }
+  /** A subject's steps in both stores. Either may have been restored, so only this decides. */
+  record Steps(List<Step> oldestFirst) {
+    static Steps of(Collection<Step> inStore, Collection<Step> inVarve) {
+      return new Steps(
+          Stream.concat(inStore.stream(), inVarve.stream())
+              .distinct()
+              .sorted(Comparator.comparing(Step::at).thenComparing(Step::text))
+              .toList());
     }
-    return now;
-  }
 
-  /** Tells whether a step would change anything, and throws if it is not allowed. */
-  boolean needs(Step step, Instant graceBegan) {
-    return switch (step.action) {
-      case HOLD -> state == State.LIVE ? !holds.contains(step.reference) : refuse();
-      case LIFT -> holds.contains(step.reference);
-      case ERASE -> holds.isEmpty() ? state == State.LIVE : refuse();
-      case CANCEL -> state != State.DESTROYED ? state == State.DISABLED : refuse();
-      case DESTROY -> state == State.DISABLED && holds.isEmpty() && !since.isAfter(graceBegan);
-    };
-  }
+    Standing standing() {
+      Set<String> holds = new TreeSet<>();
+      Instant enabled = Instant.EPOCH;
+      Instant destroyed = null;
+      for (Step step : oldestFirst) {
+        switch (step.action) {
+          case HOLD -> holds.add(step.reference);
+          case LIFT -> holds.remove(step.reference);
+          case CANCEL -> enabled = step.at;
+          case DESTROY -> destroyed = destroyed == null ? step.at : destroyed;
+          case ERASE -> {}
+        }
+      }
+      if (destroyed != null) {
+        return new Standing(State.DESTROYED, destroyed, holds);
+      }
+      Collection<Instant> erased = requests().values();
+      return erased.isEmpty()
+          ? new Standing(State.LIVE, enabled, holds)
+          : new Standing(State.DISABLED, Collections.min(erased), holds);
+    }
 
-  private Standing become(State next, Step step) {
-    return state == State.DESTROYED ? this : new Standing(next, step.at, holds);
+    /** Returns the requests to erase that stand, with their dates. */
+    private Map<String, Instant> requests() {
+      Map<String, Instant> requests = new HashMap<>();
+      for (Step step : oldestFirst) {
+        if (step.action == Action.ERASE) {
+          requests.put(step.reference, step.at);
+        } else if (step.action == Action.CANCEL && requests.remove(step.reference) == null) {
+          // A cancellation of 0.7.0 may name anything, and enabled the key.
+          requests.clear();
+        }
+      }
+      return requests;
+    }
+
+    /** Tells whether a new step would change anything, and throws if it is not allowed. */
+    boolean needs(Step step, Graces graces, Instant now) {
+      Standing it = standing();
+      return switch (step.action) {
+        case HOLD -> it.state == State.LIVE ? !it.holds.contains(step.reference) : it.refuse();
+        case LIFT -> ends(step, Action.HOLD, it.holds);
+        case ERASE -> it.holds.isEmpty() ? !requests().containsKey(step.reference) : it.refuse();
+        case CANCEL ->
+            it.state != State.DESTROYED
+                ? ends(step, Action.ERASE, requests().keySet())
+                : it.refuse();
+        case DESTROY -> isDue(graces, now);
+      };
+    }
+
+    /** Tells whether a sweep is to destroy the key. */
+    boolean isDue(Graces graces, Instant now) {
+      Standing it = standing();
+      return it.state == State.DISABLED
+          && it.holds.isEmpty()
+          && requests().values().stream().anyMatch(erased -> graces.isOver(erased, now));
+    }
+
+    /** A step that names what has ended already is a repeat. */
+    private boolean ends(Step step, Action began, Set<String> standing) {
+      if (oldestFirst.stream()
+          .filter(earlier -> earlier.action == began || earlier.action == step.action)
+          .noneMatch(earlier -> earlier.reference.equals(step.reference))) {
+        String what = began == Action.HOLD ? "hold" : "request to erase";
+        throw VarveException.invalid(
+            "the subject has had no %s named %s. It has %s"
+                .formatted(what, step.reference, standing.isEmpty() ? "none" : standing));
+      }
+      return standing.contains(step.reference);
+    }
   }
 
   private boolean refuse() {

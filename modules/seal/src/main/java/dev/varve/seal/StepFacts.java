@@ -3,25 +3,37 @@ package dev.varve.seal;
 import dev.varve.api.Basis;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
-import dev.varve.api.Query;
+import dev.varve.api.Fact;
+import dev.varve.model.ErrorCode;
+import dev.varve.model.Index;
 import dev.varve.model.Keyword;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
+import dev.varve.seal.Graces.Grace;
 import dev.varve.seal.Standing.Step;
+import dev.varve.seal.Standing.Steps;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The steps as Varve keeps them. The key store obeys these facts, so each step is signed: otherwise
- * whoever may write to Varve could lift a hold or destroy a key.
+ * The steps and graces as one value of Varve has them. The key store obeys these facts, so whoever
+ * may write to Varve must not be able to add one or take one away: each is signed, and is read from
+ * the history.
  */
-record StepFacts(Connection varve, KeyStore.Settings settings) {
+record StepFacts(Database db) {
   private static final String SCHEMA =
       """
       [{:db/ident :seal/signature :db/valueType "string" :db/cardinality "one" :db/unique "identity"}
@@ -29,77 +41,184 @@ record StepFacts(Connection varve, KeyStore.Settings settings) {
        {:db/ident :seal/at :db/valueType "instant" :db/cardinality "one"}
        {:db/ident :seal/action :db/valueType "string" :db/cardinality "one"}
        {:db/ident :seal/reference :db/valueType "string" :db/cardinality "one"}
-       {:db/ident :seal/user :db/valueType "string" :db/cardinality "one"}]\
+       {:db/ident :seal/user :db/valueType "string" :db/cardinality "one"}
+       {:db/ident :seal/grace-seconds :db/valueType "long" :db/cardinality "one" :db/index true}]\
       """;
 
-  private static final String STEPS =
-      """
-      [:find ?signature ?subject ?at ?action ?reference ?user :in $ %s
-       :where [?s :seal/subject ?subject] [?s :seal/signature ?signature] [?s :seal/at ?at]
-              [?s :seal/action ?action] [?s :seal/reference ?reference] [?s :seal/user ?user]]\
-      """;
+  private static final int SUBJECTS_A_QUERY = 2_000;
+  private static final String SIGNATURE = "seal/signature";
+  private static final String SUBJECT = "seal/subject";
+  private static final String SECONDS = "seal/grace-seconds";
+  private static final Kind STEP =
+      new Kind("step", List.of(SUBJECT, "seal/at", "seal/action", "seal/reference", "seal/user"));
+  private static final Kind GRACE = new Kind("grace", List.of("seal/at", SECONDS));
 
-  private record Named(UUID subject) {}
-
-  /** Returns those subjects of which there is an erasure, be it cancelled or unsigned. */
-  static List<UUID> everErased(Database db, List<UUID> subjects) {
-    String query =
-        """
-        [:find ?subject :in $ [?subject ...]
-         :where [?s :seal/subject ?subject] [?s :seal/action "ERASE"]]\
-        """;
-    return subjects.isEmpty() || !hasSchema(db)
-        ? List.of()
-        : db.query(Named.class, query, subjects).stream().map(Named::subject).toList();
-  }
-
-  /** Returns every acknowledged step of a subject, or with null of all subjects. */
-  Set<Step> read(@Nullable UUID subject) {
-    Database db = varve.db(Basis.NEWEST.synced());
-    // A restore may have gone back to before the schema.
-    if (!hasSchema(db)) {
-      varve.transact(SCHEMA);
-      db = varve.db();
+  /** What is signed: the label, and the values of the fields with a line for each. */
+  private record Kind(String label, List<String> fields) {
+    String signature(Secret secret, String text) {
+      return HexFormat.of().formatHex(secret.hash(label, text));
     }
-    return read(db, subject);
-  }
 
-  Set<Step> read(Database db, @Nullable UUID subject) {
-    Set<Step> steps = new HashSet<>();
-    for (Object found :
-        subject == null
-            ? db.stream(Query.of(STEPS.formatted("")))
-            : db.query(Query.of(STEPS.formatted("?subject"), subject))) {
-      if (found instanceof List<?> row) {
-        String text = "%2$s\n%3$s\n%4$s\n%5$s\n%6$s".formatted(row.toArray());
-        if (signature(text).equals(row.getFirst())) {
-          steps.add(Step.parse(text));
-        }
+    /** The signature is the entity's identity, so writing one twice changes nothing. */
+    TxRequest request(Secret secret, String text, Object... values) {
+      Map<String, Object> facts = new HashMap<>(Map.of(SIGNATURE, signature(secret, text)));
+      for (int i = 0; i < values.length; i++) {
+        facts.put(fields.get(i), values[i]);
       }
+      return TxRequest.of(List.of(facts));
     }
-    return steps;
   }
 
-  /** The signature is the step's identity, so writing one twice changes nothing. */
-  void write(Step step) {
-    Map<String, Object> facts = new HashMap<>();
-    facts.put("seal/signature", signature(step.text()));
-    facts.put("seal/subject", step.subject());
-    facts.put("seal/at", step.at());
-    facts.put("seal/action", step.action().name());
-    facts.put("seal/reference", step.reference());
-    facts.put("seal/user", step.user());
-    varve.transact(TxRequest.of(List.of(facts)).withUser(step.user()));
+  /** An entity as some transaction left it, which is not yet known to be the library's. */
+  private record Version(String text, @Nullable Object signature, boolean isLast) {}
+
+  /** Steps that have been read, and count only once the store's secret has checked them. */
+  record Unchecked(List<Version> versions) {
+    Written check(Secret secret) {
+      Map<Step, Boolean> steps = signed(STEP, secret, versions, Step::parse);
+      return new Written(
+          steps.keySet().stream().collect(Collectors.groupingBy(Step::subject)), steps);
+    }
   }
 
-  private static boolean hasSchema(Database db) {
+  /** Every step of some subjects that was ever written, and whether it still reads as it was. */
+  record Written(Map<UUID, List<Step>> bySubject, Map<Step, Boolean> intact) {
+    /** Returns the steps of a row's subject in both stores. */
+    Steps with(KeyStore.Row row) {
+      return Steps.of(row.steps(), bySubject.getOrDefault(row.subject(), List.of()));
+    }
+
+    List<Step> lacks(Steps steps) {
+      return steps.oldestFirst().stream().filter(it -> !intact.getOrDefault(it, false)).toList();
+    }
+  }
+
+  private record Found(long entity) {}
+
+  StepFacts {
     if (db.isFiltered()) {
       throw VarveException.invalid("a Seal needs the plain connection: a view may hide erasures");
     }
-    return db.schema().attribute(Keyword.of("seal/signature")) != null;
   }
 
-  private String signature(String text) {
-    return HexFormat.of().formatHex(settings.hash("step", text));
+  /** Reads all that has been acknowledged, and is ready to be written to. */
+  static StepFacts newest(Connection varve) {
+    StepFacts facts = new StepFacts(varve.db(Basis.NEWEST.synced()));
+    // A restore may have gone back to before the schema.
+    if (facts.has(SECONDS)) {
+      return facts;
+    }
+    varve.transact(SCHEMA);
+    return new StepFacts(varve.db());
+  }
+
+  /**
+   * Returns how long ago the peer was last known to have every step. It needs no writer. Call it
+   * before taking the value.
+   */
+  static Duration age(Connection varve) {
+    Duration age = varve.status().basisAge();
+    if (age.compareTo(KeyCache.LIFE) >= 0) {
+      throw new VarveException(
+          ErrorCode.UNAVAILABLE,
+          "this peer has been behind for %d s, so it cannot tell who is erased"
+              .formatted(age.toSeconds()));
+    }
+    return age;
+  }
+
+  /** Streams the subjects that have ever had a step. One with several comes several times. */
+  Stream<UUID> subjects() {
+    return everAsserted(SUBJECT).map(fact -> (UUID) fact.v());
+  }
+
+  Unchecked steps(Collection<UUID> subjects) {
+    List<UUID> all = has(SUBJECT) ? List.copyOf(subjects) : List.of();
+    String query = "[:find ?s :in $ [?subject ...] :where [?s :seal/subject ?subject]]";
+    List<Found> found = new ArrayList<>();
+    for (int from = 0; from < all.size(); from += SUBJECTS_A_QUERY) {
+      List<UUID> some = all.subList(from, Math.min(all.size(), from + SUBJECTS_A_QUERY));
+      found.addAll(db.history().query(Found.class, query, some));
+    }
+    return new Unchecked(versions(STEP, found.stream().map(Found::entity)));
+  }
+
+  /** Returns every grace that was ever written, and whether it still reads as it was. */
+  Map<Grace, Boolean> graces(Secret secret) {
+    List<Version> versions = versions(GRACE, everAsserted(SECONDS).map(Fact::e).distinct());
+    return signed(GRACE, secret, versions, Grace::parse);
+  }
+
+  static TxRequest request(Secret secret, Step it) {
+    Object[] values = {it.subject(), it.at(), it.action().name(), it.reference(), it.user()};
+    return STEP.request(secret, it.text(), values).withUser(it.user());
+  }
+
+  static TxRequest request(Secret secret, Grace grace) {
+    return GRACE.request(secret, grace.text(), grace.since(), grace.seconds());
+  }
+
+  /** Returns why Varve would refuse a request, as it does in a dated import, or null. */
+  @Nullable String refusal(TxRequest request) {
+    try {
+      var unused = db.with(request);
+      return null;
+    } catch (VarveException e) {
+      return switch (e.code()) {
+        case INVALID, FORBIDDEN, CONFLICT -> e.getMessage();
+        default -> throw e;
+      };
+    }
+  }
+
+  private Stream<Fact> everAsserted(String attribute) {
+    Iterable<Fact> facts = db.history().datoms(Index.AVET, attribute);
+    return StreamSupport.stream(facts.spliterator(), false).filter(Fact::added);
+  }
+
+  private List<Version> versions(Kind kind, Stream<Long> entities) {
+    List<Version> versions = new ArrayList<>();
+    entities.forEach(entity -> {
+      TreeMap<Long, List<Fact>> changes = new TreeMap<>();
+      for (Fact fact : db.history().datoms(Index.EAVT, entity)) {
+        changes.computeIfAbsent(fact.t(), unused -> new ArrayList<>()).add(fact);
+      }
+      Map<Long, Object> values = new HashMap<>();
+      Function<String, @Nullable Object> value = name -> values.get(id(Keyword.of(name)));
+      changes.forEach((t, facts) -> {
+        for (Fact fact : facts) {
+          if (fact.added()) {
+            values.put(id(fact.a()), fact.v());
+          } else {
+            values.remove(id(fact.a()), fact.v());
+          }
+        }
+        String text =
+            kind.fields.stream()
+                .map(value)
+                .map(Objects::toString)
+                .collect(Collectors.joining("\n"));
+        versions.add(new Version(text, value.apply(SIGNATURE), t.equals(changes.lastKey())));
+      });
+    });
+    return versions;
+  }
+
+  private static <T> Map<T, Boolean> signed(
+      Kind kind, Secret secret, List<Version> versions, Function<String, T> parser) {
+    return versions.stream()
+        .filter(version -> kind.signature(secret, version.text).equals(version.signature))
+        .collect(
+            Collectors.toMap(
+                version -> parser.apply(version.text), Version::isLast, Boolean::logicalOr));
+  }
+
+  /** An attribute that has been renamed answers to both names. */
+  private long id(Keyword attribute) {
+    return db.schema().entity(attribute);
+  }
+
+  private boolean has(String attribute) {
+    return db.schema().attribute(Keyword.of(attribute)) != null;
   }
 }

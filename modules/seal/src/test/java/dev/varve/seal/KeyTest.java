@@ -3,7 +3,6 @@ package dev.varve.seal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
@@ -23,8 +22,7 @@ class KeyTest {
     assertThat(HexFormat.of().formatHex(KEY.seal(SUBJECT, 77, Key.encode("Zoë"))))
         .isEqualTo(
             "565345016f1c2a0e8a574f0b9d0c3b7e5a1d9c422920d36a33b650087d5913dd58550fb49bc6b415c75060d221201103edc853a34e82cb40a4479ada82f94a957cf6e634");
-    assertThat(
-            HexFormat.of().formatHex(new KeyStore.Settings(SECRET, Duration.ZERO).hash(77, "Zoë")))
+    assertThat(HexFormat.of().formatHex(new Secret(SECRET).hash(77, "Zoë")))
         .isEqualTo("5e47f61e83b7bd14d53770e549c28ee5");
   }
 
