@@ -169,6 +169,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | [Tamper evidence](tamper-evidence.md) | Who signs checkpoints, what an export proves, the keyed digest, revoking a certificate, and where verification is weak |
 | [Erasure](erasure.md) | Sealing in the application, deciding holds, getting a key out of PostgreSQL's files, and what opening costs |
 | [Erasure, tried](erasure-tried.md) | What held when the manual was followed on a cluster and a PostgreSQL, and where a destroyed key stayed |
+| [Erasure that trusts neither store](erasure-two-stores.md) | Deciding from both stores, noticing a restore, and listing the server's files |
 | [Which node answered](node-identity.md) | Proving that a connection reached the node meant, and name look-ups that cannot stall it |
 | [Whole and private exports](whole-exports.md) | Signing a claim's own history, against a tree of facts or of entities |
 | [Revocation and health](revocation.md) | Tokens and revocations through the log group, how a peer knows that it is current, and renewing keys |
