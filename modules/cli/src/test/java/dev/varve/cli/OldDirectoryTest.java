@@ -70,6 +70,21 @@ class OldDirectoryTest {
   }
 
   @Test
+  void aSalvageTakesFoldersThatNoListNames() throws Exception {
+    varve.ok("transact", Files.writeString(home.resolve("a.edn"), "[{:db/doc \"a\"}]").toString());
+    while (!varve.ok("status", "--json").at("indexedT").equals(1L)) {
+      Thread.sleep(200);
+    }
+    varve.ok("member replace", "storage-1");
+    varve.ok("down");
+    Files.move(home.resolve("db/storage-2"), home.resolve("copy/db/storage-2"));
+    Files.move(home.resolve("copy/db/storage-2/log"), home.resolve("lost log"));
+
+    assertThat(copy.ok("backup", "--salvage", "--to=../later").out()).contains("up to t = 1.");
+    assertThat(varve.ok("backup", "--salvage", "--to=replaced").out()).contains("up to t = 1.");
+  }
+
+  @Test
   void aRestoreBelievesAClockThatWasSetSinceItsNodesLastRan() throws Exception {
     String backup = home.resolve("b").toString();
     varve.ok("backup", "--to=" + backup);

@@ -127,6 +127,11 @@ public final class SalvagedSource extends DatabaseSource {
     chain.settle(whole.root().indexed());
 
     long endT = chain.end().t();
+    for (String name : log.leftOutAfter(endT)) {
+      risks.add(
+          "The journal of %s goes on after t = %d. It is left out, since it is of an earlier log group, whose history may differ. A salvage of that folder alone reads it"
+              .formatted(name, endT));
+    }
     long committedT = Math.max(chain.lastSeenT(), Math.max(certain.t(), whole.log().lastT()));
     if (committedT > endT) {
       risks.add(

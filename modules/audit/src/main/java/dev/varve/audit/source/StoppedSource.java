@@ -6,6 +6,7 @@ import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
+import dev.varve.quorum.journal.JournalFormat;
 import dev.varve.quorum.journal.JournalRemains;
 import dev.varve.quorum.journal.LogFiles;
 import dev.varve.quorum.journal.StoppedLog;
@@ -142,9 +143,15 @@ public final class StoppedSource extends DatabaseSource {
     return log.lastT();
   }
 
-  /** Tells whether the log group or the keeper list, as the folders have them, names a node. */
-  public boolean hasNode(String name) {
-    return log.group().includes(name) || keepers.named(name).isPresent();
+  /**
+   * Tells whether a folder has something of a cluster. The lists of its nodes may be lost, or older
+   * than that one. Another cluster's journal is refused when it is read.
+   */
+  public static boolean isOf(Cluster cluster, Disk disk) throws IOException {
+    SegmentFolder folder = new SegmentFolder(disk, SegmentFolder.OF_NODE, cluster.database());
+    return !disk.list(JournalFormat.DIRECTORY).isEmpty()
+        || NodeMemo.read(disk, cluster.database()).database() != null
+        || folder.list().stream().anyMatch(id -> !folder.soundBlocks(id).isEmpty());
   }
 
   /** Returns what can be saved of these folders, though more may have been acknowledged. */

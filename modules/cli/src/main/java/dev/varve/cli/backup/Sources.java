@@ -99,26 +99,25 @@ public final class Sources implements AutoCloseable {
       return folders(dir).salvage();
     }
     Cluster cluster = dir.cluster();
-    List<String> unlisted;
+    Map<String, Disk> disks = listedFolders(dir);
+    List<Path> others;
     try (Stream<Path> all = Files.list(dir.root())) {
-      unlisted =
+      others =
           all.filter(one ->
                   Files.isDirectory(one.resolve(SegmentFolder.OF_NODE))
                       || Files.isDirectory(one.resolve("log")))
-              .map(one -> one.getFileName().toString())
-              .filter(name -> cluster.nodes().stream().noneMatch(node -> node.name().equals(name)))
+              .filter(one -> !disks.containsKey(one.getFileName().toString()))
               .toList();
     }
-    Map<String, Disk> disks = listedFolders(dir);
-    unlisted.forEach(name -> disks.put(name, read(dir.data(name))));
-    StoppedSource folders = StoppedSource.ofSurvivors(host(), cluster, disks);
-    List<String> strangers = unlisted.stream().filter(name -> !folders.hasNode(name)).toList();
-    for (String name : strangers) {
-      Console.note(dir.data(name) + " is left out, since the cluster has no node of that name");
-      disks.remove(name);
+    for (Path folder : others) {
+      Disk disk = read(folder);
+      if (StoppedSource.isOf(cluster, disk)) {
+        disks.put(folder.getFileName().toString(), disk);
+      } else {
+        Console.note(folder + " is left out, since it has no log or sound segment of this cluster");
+      }
     }
-    return (strangers.isEmpty() ? folders : StoppedSource.ofSurvivors(host(), cluster, disks))
-        .salvage();
+    return StoppedSource.ofSurvivors(host(), cluster, disks).salvage();
   }
 
   private Map<String, Disk> listedFolders(ClusterDir dir) {

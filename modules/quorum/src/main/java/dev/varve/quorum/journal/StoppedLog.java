@@ -71,6 +71,7 @@ public final class StoppedLog implements LogTail, RefReader {
   private final List<Outdated> outdated = new ArrayList<>();
   private final Map<String, Member> members = new TreeMap<>();
   private final Set<String> former = new TreeSet<>();
+  private final Map<String, Long> committedTs = new TreeMap<>();
   private final Group group;
   private final Member longest;
 
@@ -93,11 +94,16 @@ public final class StoppedLog implements LogTail, RefReader {
           held.state().group().generation() > newest.generation() ? held.state().group() : newest;
     }
     group = newest;
+    members.forEach((name, member) -> committedTs.put(name, member.chain().committed().t()));
     Optional<Member> empty =
         members.values().stream().filter(one -> salvage && one.held.files().isEmpty()).findFirst();
-    members
-        .entrySet()
-        .removeIf(m -> !group.includes(m.getKey()) || m.getValue().held.files().isEmpty());
+    members.values().removeIf(member -> member.held.files().isEmpty());
+    if (salvage && members.keySet().stream().noneMatch(group::includes)) {
+      // What a node knew to be committed before it left is better than no log.
+      members.values().removeIf(member -> member.chain().committed().t() == 0);
+    } else {
+      members.keySet().removeIf(name -> !group.includes(name));
+    }
     long era = era();
     members.forEach((name, member) -> {
       if (member.era() < era && !member.held.damage().isFormer()) {
@@ -138,6 +144,14 @@ public final class StoppedLog implements LogTail, RefReader {
   /** Returns the journals from before a recovery that another has seen. Nothing else uses them. */
   public List<Outdated> outdated() {
     return outdated;
+  }
+
+  /** Names the nodes whose journals have commits after t, and are not of the present group. */
+  public List<String> leftOutAfter(long t) {
+    return committedTs.entrySet().stream()
+        .filter(node -> node.getValue() > t && !members.containsKey(node.getKey()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Says what a member is known to have lost. */
@@ -191,7 +205,7 @@ public final class StoppedLog implements LogTail, RefReader {
     Mark last = longest.chain().mark();
     Position certain = Position.start(false);
     Mark least = last;
-    boolean everywhere = members.size() == group.everyone().size();
+    boolean everywhere = group.everyone().stream().allMatch(one -> members.containsKey(one.name()));
     for (Member member : members.values()) {
       Mark mark = member.chain().mark();
       certain = certain.max(member.chain().committed().position());
