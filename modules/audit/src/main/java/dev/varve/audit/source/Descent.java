@@ -23,11 +23,15 @@ final class Descent {
   /** The latest era of any cluster that it was restored from. Jobs' epochs carry on from those. */
   private final long inheritedEra;
 
+  /** A restore during a recovery inherits the epochs of an era that no lineage shows. */
+  private final boolean isRestored;
+
   Descent(DatabaseInfo database) {
     DatabaseInfo at = database;
     for (; at.era() > 0; at = parentOf(at)) {
       recoveries.addFirst(new Step(at.era(), at.lineage().getLast()));
     }
+    isRestored = !at.forks().isEmpty();
     long inherited = 0;
     for (; !at.lineage().isEmpty(); at = parentOf(at)) {
       inherited = Math.max(inherited, at.era());
@@ -57,14 +61,14 @@ final class Descent {
   }
 
   /**
-   * Returns the t after which a segment's log may have been given up. If its job does not show its
-   * era, only a date after those that a recovery lost shows that a transaction came after that.
+   * Returns the t after which a segment's log may have been given up. In a restored cluster a job
+   * may not show its era, and only a date after those that a recovery lost shows that a transaction
+   * came after that.
    */
   long sharedT(SegmentId.Job job, List<Block> blocks) {
     long latest = latestEraOf(job);
     return recoveries.stream()
-        .filter(
-            step -> step.era > latest || (step.era > eraOf(job) && mayBeLost(blocks, step.fork)))
+        .filter(step -> step.era > latest || (isRestored && mayBeLost(blocks, step.fork)))
         .mapToLong(step -> step.fork.t())
         .min()
         .orElse(Long.MAX_VALUE);

@@ -274,9 +274,14 @@ class RecoveryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void norFromSegmentsThatACurrentFolderHasYetToDelete(boolean inheritsEpochs) throws IOException {
-    Rig at = inheritsEpochs ? restoredAfterARecovery() : rig;
+  @ValueSource(strings = {"never", "after a recovery", "during a recovery"})
+  void norFromSegmentsThatACurrentFolderHasYetToDelete(String restored) throws IOException {
+    Rig at =
+        switch (restored) {
+          case "never" -> rig;
+          case "after a recovery" -> restoredAfterARecovery();
+          default -> restoredDuringARecovery();
+        };
     String survivor = at.cluster.nodes(Role.STORAGE).getLast().name();
     Map<String, SimDisk.Image> old = copyDisks(at);
     List<Frame> log = at.frames();
@@ -348,6 +353,17 @@ class RecoveryTest {
     NavigableMap<String, byte[]> files = new TreeMap<>();
     backUp(files);
     return Rig.restored(rig.world, RestorePoint.latest(open(files)), "child-");
+  }
+
+  /** Its jobs inherit the epochs of an era that its lineage does not show. */
+  private Rig restoredDuringARecovery() throws IOException {
+    recoverOn(copyDisks());
+    rig.start(Role.INDEXER);
+    rig.settle();
+    assertThat(rig.catalog().lease().epoch()).isGreaterThan(SegmentId.Job.EPOCHS_PER_RECOVERY);
+    rig.stop(Role.STORAGE, Role.INDEXER);
+    BackupSource backup = SalvageTest.salvage(rig, "storage-2", "storage-3");
+    return Rig.restored(rig.world, RestorePoint.latest(backup), "child-");
   }
 
   /** Returns the whole log of a recovered database, which then has one transaction of its own. */
