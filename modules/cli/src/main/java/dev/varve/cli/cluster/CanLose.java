@@ -133,18 +133,23 @@ public final class CanLose implements Callable<Integer> {
   /** Only storage has data, but writes need a transactor and an indexer. */
   private static List<String> lackOfStandby(
       ClusterDir dir, Host host, Role role, List<Cluster.Node> going) {
+    if (role != Role.TRANSACTOR && role != Role.INDEXER) {
+      return List.of();
+    }
     List<Cluster.Node> others =
-        dir.nodes().stream()
-            .filter(other -> other.role() == role && !going.contains(other))
-            .toList();
-    boolean needed = role == Role.TRANSACTOR || role == Role.INDEXER;
-    return needed
-            && new Client(dir)
-                .health(others).stream()
-                    .noneMatch(other ->
-                        other.isUp() && !other.isFailing() && isAccepted(host, other.node()))
-        ? List.of("no other " + role.label() + " is up, with credentials that hold")
-        : List.of();
+        new Client(dir)
+                .health(dir.nodes(role).stream().filter(other -> !going.contains(other)).toList())
+                .stream()
+                .filter(
+                    other -> other.isUp() && !other.isFailing() && isAccepted(host, other.node()))
+                .map(Client.Health::node)
+                .toList();
+    if (others.isEmpty()) {
+      return List.of("no other " + role.label() + " is up, with credentials that hold");
+    }
+    return role == Role.INDEXER || Successors.reachLog(dir, host, others, PATIENCE)
+        ? List.of()
+        : List.of("no other transactor has read the log to its end");
   }
 
   /** A node whose credentials are revoked still gives its health. */

@@ -56,6 +56,11 @@ public final class Handover implements Callable<Integer> {
     }
     try (Host host = dir.admin()) {
       if (!force) {
+        if (!Successors.reachLog(dir, host, List.of(successor), PATIENCE)) {
+          throw new VarveException(
+              ErrorCode.UNAVAILABLE,
+              successor.name() + " has not read the log to its end: its own log may say why");
+        }
         awaitFit(host, dir.cluster(), successor);
       }
       long epoch =

@@ -12,6 +12,7 @@ import dev.varve.runtime.Role;
 import dev.varve.runtime.system.LocalNetwork;
 import dev.varve.tx.protocol.TxProtocol;
 import dev.varve.tx.protocol.TxProtocol.Standing;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -47,6 +48,18 @@ class HandoverTest {
     say(standby, () -> new Standing(0, false, true, false, false, List.of()));
     assertThatThrownBy(() -> Handover.awaitFit(admin, cluster, cluster.node("b")))
         .hasMessageContaining("b lacks [claims/pay], which a has");
+  }
+
+  @Test
+  void aHealthyStandbyCountsOnlyOnceItHasReadTheLog() {
+    AtomicInteger asked = new AtomicInteger();
+    Supplier<List<Client.Health>> stuckAtThree =
+        () ->
+            List.of(
+                new Client.Health(
+                    node("b"), null, Map.of("t", Math.min(asked.incrementAndGet(), 3L)), ""));
+    assertThat(Successors.reach(3, admin, stuckAtThree, Duration.ofMinutes(1))).isTrue();
+    assertThat(Successors.reach(4, admin, stuckAtThree, Duration.ofMillis(200))).isFalse();
   }
 
   @Test
