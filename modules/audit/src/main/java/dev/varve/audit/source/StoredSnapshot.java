@@ -16,6 +16,7 @@ import dev.varve.peer.Numbering;
 import dev.varve.runtime.Host;
 import java.time.Instant;
 import java.util.UUID;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +26,21 @@ import org.jspecify.annotations.Nullable;
  * @param end where it stands
  */
 public record StoredSnapshot(Host host, DatabaseInfo info, Db db, Position end) {
+  private static final long HEAP_PER_FACT = 32;
+
   /** Opens a value with everything that was acknowledged before this call. Blocks. */
   public static StoredSnapshot of(DatabaseSource source) {
     return upTo(source, source.acknowledged());
+  }
+
+  /** Tells whether the heap has room for the unindexed log up to t, which a value holds. Blocks. */
+  public static boolean fits(DatabaseSource source, long t) {
+    LongAdder bytes = new LongAdder();
+    source.stored.replay(
+        source.catalog().root().indexed().t(),
+        t,
+        frame -> bytes.add(frame.bytes().length + HEAP_PER_FACT * frame.datomCount()));
+    return bytes.sum() < Runtime.getRuntime().maxMemory() / 3;
   }
 
   /** Opens a value that reaches at least a position which the source holds. Needs no writer. */

@@ -80,9 +80,14 @@ public final class VerifyCommand implements Callable<Integer> {
       } else if (!dir().isEmbedded()) {
         requireNone(accessProblems(source), report, ErrorCode.CORRUPT);
       }
-      Db verified =
-          StoredSnapshot.upTo(source, new Position(report.t(), Position.NEVER, false)).db();
-      requireNone(unkeptConstraints(verified), report, ErrorCode.CONFLICT);
+      if (StoredSnapshot.fits(source, report.t())) {
+        Db verified =
+            StoredSnapshot.upTo(source, new Position(report.t(), Position.NEVER, false)).db();
+        requireNone(unkeptConstraints(verified), report, ErrorCode.CONFLICT);
+      } else {
+        Console.note(
+            "Unique values are not checked, since the unindexed log would not fit in this heap. Verify the cluster once it has indexed that");
+      }
     }
     Console.print(
         "Sound: database %s up to t = %d, with %s in %s up to t = %d, %s and %s"
