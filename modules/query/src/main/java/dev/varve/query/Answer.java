@@ -142,14 +142,16 @@ public final class Answer implements Iterable<@Nullable Object> {
   public Iterator<@Nullable Object> iterator() {
     Iterator<@Nullable Object[]> tuples = slice.iterator();
     return new Iterator<>() {
-      private Iterator<@Nullable Object> batch = Collections.emptyIterator();
+      /** A row leaves it when it is given, since a slow reader may hold this iterator for long. */
+      private final List<@Nullable Object> batch = new ArrayList<>();
+
       private final List<@Nullable Object[]> unpulled = new ArrayList<>();
       private int together = PULL_TOGETHER;
       private Budget last = budget;
 
       @Override
       public boolean hasNext() {
-        return batch.hasNext() || !unpulled.isEmpty() || tuples.hasNext();
+        return !batch.isEmpty() || !unpulled.isEmpty() || tuples.hasNext();
       }
 
       @Override
@@ -160,7 +162,7 @@ public final class Answer implements Iterable<@Nullable Object> {
         if (!hasNext()) {
           throw new NoSuchElementException();
         }
-        while (!batch.hasNext()) {
+        while (batch.isEmpty()) {
           while (unpulled.size() < together && tuples.hasNext()) {
             unpulled.add(tuples.next());
           }
@@ -174,7 +176,7 @@ public final class Answer implements Iterable<@Nullable Object> {
                     ? kept
                     : Math.min(
                         PULL_TOGETHER, rest.usedBytes() > HELD_BYTES / 2 ? together : 2 * together);
-            batch = new ArrayList<@Nullable Object>(items.subList(0, kept)).iterator();
+            batch.addAll(items.subList(0, kept));
             unpulled.subList(0, kept).clear();
           } catch (VarveException e) {
             int tried = Math.min(together, unpulled.size());
@@ -184,7 +186,7 @@ public final class Answer implements Iterable<@Nullable Object> {
             together = tried / 2;
           }
         }
-        return batch.next();
+        return batch.removeFirst();
       }
     };
   }

@@ -12,10 +12,10 @@ import dev.varve.server.reply.CsvReply;
 import dev.varve.server.reply.Lines;
 import dev.varve.server.route.Request;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Answers {@code /v1/query}. */
@@ -95,11 +95,7 @@ final class QueryCall {
           request.found().add(item);
           return request.flag("longsAsStrings") ? Longs.inRow(db.schema(), result, item) : item;
         };
-    Iterable<@Nullable Object> rows =
-        () ->
-            StreamSupport.stream(result.spliterator(), false)
-                .<@Nullable Object>map(written)
-                .iterator();
+    Iterable<@Nullable Object> rows = () -> mapped(result.iterator(), written);
     Reply reply = replyAt.apply(cursor == null ? saved.t() : result.t());
     if (!stream) {
       reply.with("result", result.isSingle() ? written.apply(result.value()) : rows);
@@ -108,6 +104,22 @@ final class QueryCall {
         .withOptional("next", result.next())
         .withOptional("plan", request.flag("explain") ? result.plan() : null);
     return stream ? new Lines(reply, rows.iterator(), result::close) : reply.build();
+  }
+
+  /** A stream's iterator would keep the last row, uncounted, while a slow client reads it. */
+  private static Iterator<@Nullable Object> mapped(
+      Iterator<@Nullable Object> rows, Function<@Nullable Object, @Nullable Object> change) {
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        return rows.hasNext();
+      }
+
+      @Override
+      public @Nullable Object next() {
+        return change.apply(rows.next());
+      }
+    };
   }
 
   /** Returns the database that {@code asOf}, {@code since} and {@code history} name. */
