@@ -446,6 +446,15 @@ public final class Snapshot implements Db {
     return speculative.frames;
   }
 
+  /**
+   * Returns the same value, on which new entities start families from {@link
+   * Ids#FIRST_TRIED_FAMILY}. Their ids then depend on nothing that was saved after t.
+   */
+  public Snapshot forTrying() {
+    long last = Math.max(lastFamily, Ids.FIRST_TRIED_FAMILY - 1);
+    return new Snapshot(source, t, schema, last, speculative, baseT, null, today);
+  }
+
   /** Returns the same value, which asks for today's schema before it calls a name unknown. */
   public Snapshot withToday(LaterNames newest) {
     return new Snapshot(source, t, schema, lastFamily, speculative, baseT, null, newest);

@@ -22,6 +22,9 @@ public final class Ids {
   public static final long FIRST_TRANSACTION = 1L << 52;
   public static final long LIMIT = 1L << 53;
 
+  /** Transactions that are only tried take the last 16 million families. */
+  public static final long FIRST_TRIED_FAMILY = (FIRST_TRANSACTION >>> MEMBER_BITS) - (1 << 24);
+
   private Ids() {}
 
   public static long of(long family, int member) {

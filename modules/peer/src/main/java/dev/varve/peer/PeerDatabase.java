@@ -511,7 +511,7 @@ final class PeerDatabase implements Database {
   }
 
   private Speculation speculate(TxRequest request) {
-    Snapshot db = whole(db());
+    Snapshot db = whole(db()).forTrying();
     Rights rights = rightsToSpeculate(db);
     TxRequest checked =
         request.withEachUnchangedSince(
