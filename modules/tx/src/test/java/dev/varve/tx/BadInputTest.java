@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.Frame;
 import dev.varve.model.Ids;
+import dev.varve.model.Keyword;
+import dev.varve.model.Symbol;
 import dev.varve.model.TxRequest;
 import dev.varve.tx.protocol.EncodedRequest;
 import dev.varve.tx.rules.TxRules;
@@ -55,6 +57,26 @@ class BadInputTest {
             "[:db/unchangedSince 1048576 \"1\"]")) {
       assertThat(ledger.refusal(attempt)).startsWith("invalid data[0]");
     }
+  }
+
+  @Test
+  void aNameThatKeepsItsColonIsNotSavedButCanBeRetracted() {
+    ledger.tx(
+        """
+        {:db/ident :claim/mark :db/valueType :db.type/symbol :db/cardinality :db.cardinality/one}
+        {:db/ident :claim/pair :db/valueType :db.type/tuple :db/cardinality :db.cardinality/one
+         :db/tupleTypes [:db.type/long :db.type/keyword]}
+        """);
+    Keyword keyword = new Keyword(":status/open");
+    for (Map<String, ?> entity :
+        List.<Map<String, ?>>of(
+            Map.of("claim/status", keyword),
+            Map.of("claim/mark", new Symbol(":open")),
+            Map.of("claim/pair", List.of(1, keyword)))) {
+      assertThat(ledger.failure(TxRequest.of(List.of(entity))))
+          .hasMessageContaining("starts with a colon");
+    }
+    ledger.commit(TxRequest.of(List.of(List.of("db/retract", 1048576, "claim/status", keyword))));
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.varve.model.ConstraintKind;
 import dev.varve.model.Ids;
 import dev.varve.model.Instants;
 import dev.varve.model.Keyword;
+import dev.varve.model.Symbol;
 import dev.varve.model.TimeZoneVersions;
 import dev.varve.model.TxRequest;
 import dev.varve.model.Unordered;
@@ -377,6 +378,7 @@ final class Parser {
       return;
     }
     checkChangeable(attribute, place);
+    checkNames(value, place);
     boolean identifies =
         entity instanceof Ref.Temp && attribute.uniqueness() == Attribute.Uniqueness.IDENTITY;
     boolean upserts = identifies && (rowKey == null || rowKey.id() == attribute.id());
@@ -413,6 +415,17 @@ final class Parser {
     Attribute attribute = reader.attribute(name, place);
     checkChangeable(attribute, place);
     return attribute;
+  }
+
+  /** In JSON, the text of such a name means the one without the colon. */
+  private static void checkNames(@Nullable Object value, Place place) {
+    if (value instanceof List<?> tuple) {
+      tuple.forEach(slot -> checkNames(slot, place));
+    } else if ((value instanceof Keyword keyword && keyword.text().startsWith(":"))
+        || (value instanceof Symbol symbol && symbol.text().startsWith(":"))) {
+      throw place.invalid(
+          "the name in " + Coercion.describe(value) + " starts with a colon: leave that out");
+    }
   }
 
   private static void checkChangeable(Attribute attribute, Place place) {
