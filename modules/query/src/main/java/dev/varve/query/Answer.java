@@ -142,7 +142,7 @@ public final class Answer implements Iterable<@Nullable Object> {
   public Iterator<@Nullable Object> iterator() {
     Iterator<@Nullable Object[]> tuples = slice.iterator();
     return new Iterator<>() {
-      /** A row leaves it when it is given, since a slow reader may hold this iterator for long. */
+      // A row leaves it when it is given, since a slow reader may hold this iterator for long.
       private final List<@Nullable Object> batch = new ArrayList<>();
 
       private final List<@Nullable Object[]> unpulled = new ArrayList<>();
