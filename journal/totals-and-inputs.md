@@ -48,4 +48,4 @@ A branch's keyword that is no ident at the basis stays a label for ever. If it h
 
 ## Size
 
-The package `typing` has about as many lines as before, but only because the totals, and the adapters of functions, moved out of it. Counted with them it grew by about 1,100 lines, of which the totals are 800.
+The package `typing` has about as many lines as before, but only because the totals, and the adapters of functions, moved out of it. Counted with them it grew by about 1,100 lines.

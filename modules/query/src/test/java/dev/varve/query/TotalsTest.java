@@ -50,6 +50,7 @@ class TotalsTest {
        [(owed ?c ?p ?x) (cost ?c ?x) [(identity ?c) ?p]]
        [(owed ?c ?p ?x) [?c :part/amount ?x] [(identity ?c) ?p]]
        [(owed ?c ?p ?x) [?c :claim/parts ?m] (owed ?m ?p ?x)]
+       [(either ?x ?y) [(pos? ?x)] [(identity ?x) ?y]] [(either ?x ?y) [(neg? ?x)] [(- ?x) ?y]]
        [(same ?x ?y) [(identity ?x) ?y]]]
       """;
 
@@ -75,6 +76,7 @@ class TotalsTest {
   private static final List<Step> STEPS =
       List.of(
           new Step("[(identity ?x#) ?y#]", x -> x),
+          new Step("(either ?x# ?y#)", x -> x),
           new Step("(same ?x# ?y#)", x -> x),
           new Step("[(* ?x# 2) ?y#]", x -> 2 * x),
           new Step("[(min ?x# 5) ?y#]", x -> Math.min(x, 5)),
@@ -140,6 +142,7 @@ class TotalsTest {
             """,
             "",
             c -> List.of(c.paid)),
+        new Route(two + "(or-join [?a# ?b# ?x#] (either ?a# ?x#) (either ?b# ?x#))", null, both),
         new Route("(deep ?c ?x#)", null, c -> concat(both.apply(c), c.fees)),
         new Route("(owed ?c ?p# ?x#)", null, c -> concat(both.apply(c), c.parts)),
         new Route(

@@ -79,6 +79,13 @@ final class Frame {
     }
   }
 
+  /** Returns what two bodies share if the same variables name the same source in both. */
+  Set<Object> kind() {
+    Set<Object> kind = new HashSet<>(marks);
+    asks.forEach(ask -> kind.add(written.head().indexOf(ask.term())));
+    return kind;
+  }
+
   Term.Variable newSource() {
     variables.add(SOURCE);
     return new Term.Variable(SOURCE, variables.size() - 1);

@@ -41,7 +41,7 @@ public final class Totals {
       List<List<Term>> arguments,
       BitSet singles,
       Context context,
-      BiFunction<Symbol, Object, @Nullable Attribute> attributes) {
+      BiFunction<Symbol, Object, List<Attribute>> attributes) {
     boolean isApart(Term term) {
       return term instanceof Term.Variable variable
           && (singles.get(variable.slot()) || find.variables().contains(variable));

@@ -399,7 +399,7 @@ final class Trace {
       traced.shownBy = shownBy(frames);
       for (Frame each : frames) {
         traced.rule.bodies.add(
-            each.givingSource(labels.computeIfAbsent(each.marks, unused -> (long) labels.size())));
+            each.givingSource(labels.computeIfAbsent(each.kind(), unused -> (long) labels.size())));
       }
     }
     if (!isOpen) {
@@ -502,7 +502,7 @@ final class Trace {
       return null;
     }
     Set<Integer> shownBy = new TreeSet<>(places.iterator().next());
-    if (frames.stream().map(each -> each.marks).distinct().count() == 1) {
+    if (frames.stream().map(Frame::kind).distinct().count() == 1) {
       return shownBy;
     }
     for (int place : IntStream.range(0, frames.getFirst().written.head().size()).toArray()) {
@@ -577,7 +577,7 @@ final class Trace {
 
   private @Nullable Attribute attribute(Frame frame, Clause.Pattern fact) {
     return frame.outermost(fact.at(Probe.A)).term() instanceof Term.Constant(Object name)
-        ? query.attributes().apply(fact.source(), name)
+        ? query.attributes().apply(fact.source(), name).stream().findFirst().orElse(null)
         : null;
   }
 

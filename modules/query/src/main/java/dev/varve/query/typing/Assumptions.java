@@ -10,10 +10,8 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * All that typing a query has read of one run's schemas and arguments. The typed query serves any
@@ -54,15 +52,6 @@ final class Assumptions {
             ask(other -> other.naming().attributes(source, other.values(input)), source, input)
                 .stream())
         .toList();
-  }
-
-  @Nullable Attribute named(Symbol source, Object name) {
-    return ask(
-            other -> Optional.ofNullable(other.naming().attribute(source, name)),
-            "named",
-            source,
-            name)
-        .orElse(null);
   }
 
   /** Returns the type of the values of some attributes. */

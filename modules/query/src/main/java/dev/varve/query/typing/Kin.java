@@ -105,6 +105,11 @@ final class Kin {
                 .collect(Collectors.toSet()));
   }
 
+  /** Tells whether a text such as "007" may be meant to match these as a text. */
+  boolean mayHaveCode(String text) {
+    return !texts.isEmpty() && text.matches("0[0-9]+");
+  }
+
   /** Tells whether the texts all read as numbers, and would have another order as those. */
   boolean misordersNumbers() {
     if (misorders == null) {

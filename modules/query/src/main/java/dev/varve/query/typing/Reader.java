@@ -329,6 +329,9 @@ final class Reader {
             "these texts would have another order as numbers: say which is meant, with bigdec or str");
       }
       Kin linked = kin(input.linked, true);
+      if (alike instanceof Number && value instanceof String code && linked.mayHaveCode(code)) {
+        throw VarveException.invalid(code + " meets texts and numbers: give them all in one type");
+      }
       for (Input.Want link : input.wants) {
         if (link.isLink()
             && must(input, link, excuse)

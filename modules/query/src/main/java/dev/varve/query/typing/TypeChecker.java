@@ -61,7 +61,7 @@ final class TypeChecker {
                 run.terms(),
                 run.singles(),
                 run.context(),
-                assumptions::named),
+                (source, name) -> assumptions.attributes(source, Input.constant(name).type())),
             query.flat());
   }
 
@@ -128,10 +128,13 @@ final class TypeChecker {
               clause.text()
                   + ": a data pattern has at most five parts: entity, attribute, value, transaction and added");
         }
-        Input.pair(
-            body.names(pattern.at(Probe.A), pattern, 2),
-            body.typeOf(pattern.at(Probe.V)),
-            pattern.source());
+        Type names = body.names(pattern.at(Probe.A), pattern, 2);
+        Input.pair(names, body.typeOf(pattern.at(Probe.V)), pattern.source());
+        for (Clause other : names.inputs().isEmpty() ? List.<Clause>of() : body.branch.clauses()) {
+          if (other instanceof Clause.Call test && test.args().contains(pattern.at(Probe.V))) {
+            test.args().forEach(arg -> Input.pair(names, body.typeOf(arg), pattern.source()));
+          }
+        }
       }
     }
     boolean isBranch = body.scope.branches.size() > 1 && !isNegated;
