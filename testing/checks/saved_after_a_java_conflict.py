@@ -7,7 +7,7 @@ A payment's outcome is unknown, since its request is held up. A Java application
 instead says that the outcome is still open, that is sound too.
 
 1. One call of the Python client, behind a proxy that holds the request with `attempt` 1. The client sends that by
-   itself. The control holds the request with `attempt` 0.
+   itself, after an older refusal. The control holds the request with `attempt` 0.
 2. Plain HTTP with `"attempt": 1`, to a peer that is paused. The control has no earlier refusal, and no `attempt`."""
 
 import contextlib
@@ -63,6 +63,10 @@ def check() -> None:
             for judge, attempt in ((found.control, 0), (found.expect, 1)):
                 number, released = f"python-{attempt}", threading.Event()
                 set_status(number, "held")
+                if attempt:
+                    first = post(admin, "transact", key=f"pay-{number}", data=payment(number))
+                    found.control(first.code == "conflict", f"{number}: the first attempt is refused", first)
+                    time.sleep(1)
                 with slow_proxy(node["url"], attempt, released) as url:
                     try:
                         told = client.connect(url, token=token, retry_for=0).transact(

@@ -176,6 +176,7 @@ class Clients:
                 json.dump({"key": key, "data": call.data()}, given)
             said = process.communicate()[1]
         known = {"refused during this run": "refused-before", 'not "approved"': "cas", "could tell": "unavailable"}
+        known["was used by transaction"] = "key-reused"
         outcomes = (outcome for words, outcome in known.items() if words in said)
         call.outcome = next(outcomes, call.outcome) if process.returncode else "saved"
 
