@@ -23,9 +23,9 @@ Rules that were dropped, each for a sound file that it would refuse:
 
 - Whole rows inside quotes, beside commas. An address of two lines in a table of two columns is just that.
 - Any sum with an empty cell beside it. Rows that are numbered have 1 + 2 = 3.
-- A single row above a total. Two rows often have the same year.
+- Any row that repeats the only number above it. Two rows often have the same year, so it must have no other text.
 
-So a row of averages is not found, nor a total of one row, nor a file with commas and no quoting. `"null": ""` does not excuse swallowed rows, since it is in the manual's mapping and will be copied.
+So a row of averages is not found, nor a file with commas and no quoting. `"null": ""` does not excuse swallowed rows, since it is in the manual's mapping and will be copied.
 
 ## A row with a key
 
@@ -50,3 +50,18 @@ One reading did change: under a spreadsheet's error as `"null"`, an empty cell w
 
 `now()` is when a transaction began, so the recipe sorts by each transaction's last serial number. Two that change one row cannot overlap in that order, since the second waits for the first to commit.
 For two that share no row it may differ from the order of their commits, which the audit table does not hold.
+
+## Measured
+
+200,000 rows of six columns, with a key and a second identity, so that every request has the mark. One storage node, one transactor and the command shared three cores of a crowded machine. The two releases ran in turn.
+
+| | 0.7.0 | Now |
+| --- | --- | --- |
+| Seconds | 18.7, 22.0, 15.9 | 22.1, 16.1, 17.5 |
+| The command's processor seconds | 8.9, 9.9, 9.2 | 11.1, 10.7, 11.3 |
+| The writer's processor seconds | 16.1, 18.6, 15.9 | 18.6, 16.0, 17.6 |
+
+So the command takes 18% more processor time, and both together 8%. A profile of the command showed no one cause: the digest had 3% of its samples, and each kind of evidence less.
+
+Of 70 variants of one sample, none was misread, and its row of totals was refused. LibreOffice's exports with commas, semicolons and tabs, quoted and not, loaded exactly, and those with a total, an error or a rounded key were refused.
+A load that 0.7.0 had left half done went on under its key, by `import` and by `transact`.

@@ -144,7 +144,17 @@ public final class Importer {
 
   /** Asks the writer for {@link TxProtocol#MOST_UNINDEXED}, with an import's patience. */
   public static long mostUnindexed(Host host, Cluster cluster) {
-    return new Importer(host, cluster, "", unused -> {}).ask(TxProtocol.MOST_UNINDEXED, Unit.UNIT);
+    Importer importer = new Importer(host, cluster, "", unused -> {});
+    return importer.patiently(asked -> {
+      try {
+        return importer.call(asked, TxProtocol.MOST_UNINDEXED, Unit.UNIT);
+      } catch (VarveException e) {
+        if (Dispatcher.isNotServed(e, TxProtocol.MOST_UNINDEXED)) {
+          return Long.MAX_VALUE; // A writer of 0.7.0 does not say.
+        }
+        throw e;
+      }
+    });
   }
 
   private Import.Progress goOn(

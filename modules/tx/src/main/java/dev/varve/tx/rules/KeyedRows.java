@@ -74,6 +74,9 @@ final class KeyedRows {
   /** A component with two parents would count in both, and be deleted with either. */
   void checkParents(
       Reads reads, Plan plan, Resolver resolver, List<Change> net, Predicate<Ref> existed) {
+    if (links.isEmpty()) {
+      return;
+    }
     Set<Link> added = new HashSet<>();
     Set<Link> retracted = new HashSet<>();
     Map<Long, Integer> newParents = new HashMap<>();

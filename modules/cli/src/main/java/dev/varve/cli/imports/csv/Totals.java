@@ -78,13 +78,15 @@ final class Totals {
       // Rows that are numbered have 1 + 2 = 3.
       if (above != null
           && value != 0
-          && value != rows + 1
+          && (rows != 2 || value != 3)
           && isSum(value, sums[i], lacksKey ? terms[i] : 0)
           && !isDated(row)) {
         boolean isNamed = isNamedLike(row, above);
         if (!isNamed && (lacksKey ? terms[i] > 1 : hasNewGap && terms[i] > 2 && isBare(row))) {
           certain = total(row, i, "above");
-        } else if (terms[i] > 1 && rows >= 3 && (hasNewGap || !isNamed)) {
+        } else if (terms[i] > 1
+            ? rows >= 3 && (hasNewGap || !isNamed)
+            : rows == 1 && lacksKey && hasOnlyNumbers(row)) {
           ifLast = total(row, i, "above");
         }
       }
@@ -170,6 +172,16 @@ final class Totals {
       labels += !isEmpty(row, i) && Double.isNaN(sums[i]) ? 1 : 0;
     }
     return hasGap && labels <= 1;
+  }
+
+  /** Tells whether it has no text outside the columns of keys. */
+  private boolean hasOnlyNumbers(Row row) {
+    BitSet texts = new BitSet();
+    for (int i = 0; i < sums.length; i++) {
+      texts.set(i, !isEmpty(row, i) && Double.isNaN(sums[i]));
+    }
+    table.columns.stream().filter(Column::identifies).forEach(key -> texts.clear(key.index()));
+    return texts.isEmpty();
   }
 
   private static boolean isEmpty(Row row, int index) {

@@ -155,6 +155,9 @@ class CsvTest {
           name,bigdec¶C-1,0.33¶C-2,0.33¶C-3,0.33¶,1.00 ! {}              ! 5 ! row of totals
           name,n¶C-1,5¶C-2,6¶C-3,7¶Total,18 ! {'columns': {'x/n': null}} ! 5 ! row of totals
           long¶5¶6¶7¶18                              ! {}                ! 5 ! row of totals
+          name,string,long¶C-1,a,100¶Total,,100      ! {}                ! 3 ! row of totals
+          name,string,long¶C-1,a,2024¶,b,2024        ! {}                ! 0 !
+          name,long¶C-1,1¶C-2,1¶C-3,2¶Total,4        ! {}                ! 5 ! row of totals
           long¶100¶200¶300                           ! {}                ! 0 !
           string,note,long¶a,a,100¶b,b,200¶c,,300    ! {}                ! 0 !
           long,name¶1,a¶2,b¶3,                       ! {}                ! 0 !
