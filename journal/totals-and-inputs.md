@@ -35,6 +35,7 @@ A recursion hands on the source of its first value, since a source for each path
 `count` is no total, and still counts rows.
 
 The first version crashed on a recursive rule that both takes and gives the value. It followed a rule whose copy had no bodies yet. `ReferenceTest` found that.
+It also refused `(sum ?twice) :with ?v` over `[_ :invoice/amount ?v]`, which asks for the distinct amounts. The older check `decimal_spelling` found that.
 
 ## Inputs
 

@@ -242,10 +242,13 @@ final class Trace {
       frame.keep(value);
       return Origin.STORED;
     }
-    boolean inText = isValue && way != Way.PICKS;
+    // With the stored value in :with, a blank entity asks for the distinct values.
+    boolean mayBeDistinct = isValue && isInWith(frame, value);
+    boolean inText = isValue && way != Way.PICKS && !mayBeDistinct;
     Term entity = fact.at(Probe.E);
     frame.marks.add(fact.source());
-    Term owner = keep(frame, fact, entity, "entity", inText || entity instanceof Term.Blank);
+    boolean isLost = entity instanceof Term.Blank && !mayBeDistinct;
+    Term owner = keep(frame, fact, entity, "entity", inText || isLost);
     keep(frame, fact, fact.at(Probe.A), "attribute", inText);
     if (isHistory(fact)) {
       keep(frame, fact, fact.at(Probe.TX), "transaction", inText);
