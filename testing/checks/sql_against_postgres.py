@@ -85,10 +85,10 @@ class Trial:
     def judge(self, query: Query, varve: Client, reference: Client, where: str) -> None:
         theirs = re.sub(r"⟦(\w+) (\d+)⟧", r"(SELECT * FROM \1_all WHERE held(_from_t, _to_t, \2))", query.sql)
         theirs = re.sub(r"⟦(\w+)⟧", r"\1", re.sub(r"⟦(\w+) ALL⟧", r"\1_all", theirs))
-        expected = reference.ask(theirs, query.parameters)
+        expected = reference.ask(re.sub("[⟪⟫]", '"', theirs), query.parameters)
         if len(expected.rows) > MOST_ROWS:
             return
-        ours = re.sub(r"⟦(\w+) (\d+)⟧", r"\1 FOR SYSTEM_TIME AS OF \2", query.sql)
+        ours = re.sub(r"⟦(\w+) (\d+)⟧", r"\1 FOR SYSTEM_TIME AS OF \2", re.sub("[⟪⟫]", "", query.sql))
         ours = re.sub(r"⟦(\w+)⟧", r"\1", re.sub(r"⟦(\w+) ALL⟧", r"\1 FOR SYSTEM_TIME ALL", ours))
         got = varve.ask(ours, query.parameters)
         wrong = None

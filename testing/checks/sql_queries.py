@@ -103,6 +103,7 @@ class Scope:
 @dataclass
 class Query:
     # A table is written ⟦name⟧, ⟦name ALL⟧ or ⟦name 12⟧, since the two systems name its past differently.
+    # A ⟪name⟫ with capitals has quotes for PostgreSQL alone.
     sql: str
     parameters: list[str | None]
     ordered: bool
@@ -122,6 +123,9 @@ class Generator:
     def untyped(self, text: str | None) -> str:
         if self.chance(0.85):
             return quote(text)
+        return self.parameter(text)
+
+    def parameter(self, text: str | None) -> str:
         self.parameters.append(text)
         return f"${len(self.parameters)}"
 
@@ -320,6 +324,35 @@ class Generator:
             sql += self.fill(" <LIMIT 0|LIMIT 3|LIMIT 10 OFFSET 2|OFFSET 4|FETCH FIRST 5 ROWS ONLY>", Scope(), 0)
         return sql, kinds
 
+    def repeated(self) -> str:
+        """Uses one parameter with no type in several clauses, whose order decides which type it gets."""
+        source, scope = self.source(0)
+        kinds, texts = self.random.choice(
+            [("dzm", ["2024-03-10 17:00:00+00", "2024-11-03 01:30:00"]), ("lnf", ["2", "0.1", "7"])]
+        )
+        name = self.parameter(self.random.choice(texts))
+
+        def test() -> str:
+            return f"({self.expression(self.random.choice(kinds), scope, 0)} <= {name})"
+
+        def maybe(clause: str) -> str:
+            return clause if self.chance(0.6) else ""
+
+        if self.chance(0.5):
+            shown = maybe(f"{test()}, ") + maybe(f"rank() OVER (ORDER BY {test()}), ")
+            rest = f"WHERE {test()}" + maybe(f" ORDER BY {test()}")
+        else:
+            shown = maybe(f"count(*) FILTER (WHERE {test()}), ")
+            rest = maybe(f"WHERE {test()} ") + f"GROUP BY {test()}" + maybe(f" HAVING bool_or({test()})")
+        return f"SELECT {shown}{maybe(f'{name} - {name}::{TYPES[kinds[1]]}, ')}1 FROM {source} {rest}"
+
+    def capitals(self) -> str:
+        """Sorts by the name of a result that a cast has made of a column with capitals."""
+        name = "⟪txInstant⟫"
+        start = self.random.choice(["", "DISTINCT ", f"DISTINCT ON ({name}) "])
+        value = self.random.choice([f"{name}::date", f"CASE WHEN t % 3 = 0 THEN NULL ELSE {name} END"])
+        return f"SELECT {start}{value}, t FROM db_tx ORDER BY {name}{self.direction()}, t DESC"
+
     def draw(self) -> Query:
         self.parameters, self.aliases = [], 0
         ordered, shape = False, self.random.random()
@@ -328,6 +361,9 @@ class Generator:
             value = self.any(scope, self.random.randint(1, 3), "ilnnfrssbbdzzmv")[0]
             value = self.fill(self.random.choice(INEXACT), scope, 0) if shape < 0.01 else value
             sql = f"SELECT {value} FROM {source}"
+        elif shape > 0.95:
+            ordered = shape > 0.995
+            sql = self.capitals() if ordered else self.repeated()
         elif shape < 0.46:
             inner, kinds = self.query(0)
             left, right = (Scope([(f"{name}.c{n}", kind) for n, kind in enumerate(kinds)]) for name in ("t0", "w"))

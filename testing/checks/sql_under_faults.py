@@ -152,7 +152,8 @@ def prepare(address: str, token: str, options: str = "") -> Client:
 
 
 def again(client: Client, t: int) -> Answer:
-    answer = client.ask(f"SET varve.at_least = {t}")
+    """Waits until the peer has reached t, and then runs the prepared query at the connection's own moment."""
+    answer = client.ask(f"BEGIN; SET LOCAL varve.as_of = newest; SET LOCAL varve.at_least = {t}; SELECT 1; COMMIT")
     return answer if answer.state else client.read(client.connection.exec_prepared(b"mine", []))
 
 

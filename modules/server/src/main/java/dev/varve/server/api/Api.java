@@ -326,6 +326,7 @@ final class Api {
         && heapBytes < LOG_PAGE_HEAP_BYTES) {
       Transaction transaction = next(log, request);
       transaction.facts().forEach(fact -> request.found().add(fact));
+      request.found().add(transaction.provenance());
       heapBytes += LoggedFacts.heapBytes(transaction.facts());
       kept.growTo(heapBytes);
       page.add(transaction);
@@ -420,7 +421,11 @@ final class Api {
 
   private static Iterable<Object> changes(Request request, Database db, List<Change> changes) {
     return lazily(
-        changes, change -> row(request, db, change.fact()).with(change.provenance()).build());
+        changes,
+        change -> {
+          request.found().add(change.provenance());
+          return row(request, db, change.fact()).with(change.provenance()).build();
+        });
   }
 
   private static Reply row(Request request, Database db, Fact fact) {

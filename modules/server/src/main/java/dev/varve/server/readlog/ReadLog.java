@@ -172,7 +172,8 @@ public final class ReadLog implements AutoCloseable {
 
   private CompletableFuture<Unit> add(
       Request request, Reply row, Map<String, @Nullable Object> asked) {
-    return rows.add(seriesOf(request.client().name()), ReadRow.encode(row, asked));
+    return rows.add(
+        seriesOf(request.client().name()), ReadRow.encode(row, asked, request.escaped()));
   }
 
   /** A subject cannot name a file, so a person's series has its hash. */

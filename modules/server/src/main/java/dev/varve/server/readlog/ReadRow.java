@@ -53,8 +53,9 @@ final class ReadRow {
   private ReadRow() {}
 
   /** Returns a line of JSON with a row's fields and a request. */
-  static byte[] encode(Reply row, Map<String, @Nullable Object> request) {
+  static byte[] encode(Reply row, Map<String, @Nullable Object> request, List<String> escaped) {
     StringBuilder plain = new StringBuilder();
+    escaped.forEach(text -> plain.append(text).append(' '));
     spell(request, false, plain);
     row.withOptional("spelled", plain.isEmpty() ? null : plain.toString().strip());
     Object whole = row.with("request", request).build();

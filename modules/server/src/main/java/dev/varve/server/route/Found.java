@@ -1,6 +1,7 @@
 package dev.varve.server.route;
 
 import dev.varve.api.Fact;
+import dev.varve.api.Provenance;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.PulledEntity;
@@ -99,7 +100,7 @@ public final class Found {
     size = 0;
   }
 
-  /** Takes a pull, a fact, or an item of a query's answer. */
+  /** Takes a pull, a fact, a provenance, or an item of a query's answer. */
   public void add(@Nullable Object data) {
     if (data == null || more) {
       return;
@@ -126,6 +127,11 @@ public final class Found {
       case Fact fact -> {
         addEntity(fact.e());
         add(fact.v());
+      }
+      case Provenance made -> {
+        add(made.author());
+        add(made.user());
+        add(made.reason());
       }
       case Short _, Integer _ -> addNumber(((Number) data).longValue());
       // SQL shows a bigint as a decimal.

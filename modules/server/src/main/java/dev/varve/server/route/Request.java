@@ -47,6 +47,7 @@ public final class Request {
   /** Whether the client has asked for a sign of life while a stream has no row to give. */
   public boolean takesPulse;
 
+  private final List<String> escaped = new ArrayList<>();
   private Found found = new Found();
   private Supplier<CompletableFuture<Unit>> beforeReply = Unit::done;
   private volatile CompletableFuture<Unit> begun = Unit.done();
@@ -87,6 +88,11 @@ public final class Request {
   /** Returns where to note what the reply shows. */
   public Found found() {
     return found;
+  }
+
+  /** Returns where to note texts that a field holds with escapes that only its language knows. */
+  public List<String> escaped() {
+    return escaped;
   }
 
   /** Sets a step that must succeed before any of the reply is sent. */

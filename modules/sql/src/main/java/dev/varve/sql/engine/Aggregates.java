@@ -20,14 +20,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.h2.value.Value;
-import org.h2.value.ValueBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Translates one call of an aggregate or a window function. The groups or H2's windows count, sum
+ * Translates one call of an aggregate or a window function. The groups or the windows count, sum
  * and compare, and all that could round is worked out from those.
  */
 final class Aggregates {
@@ -38,8 +36,6 @@ final class Aggregates {
       Tokens.words(
           "cume_dist dense_rank first_value lag last_value lead ntile percent_rank rank row_number");
 
-  private static final long MAX_FRAME_READS = 100_000_000;
-
   private final Run run;
   private final Scope scope;
   private final Expressions expressions;
@@ -49,10 +45,14 @@ final class Aggregates {
 
   private final Call call;
   private final @Nullable Grouping groups;
-  private String over = "";
+  private final @Nullable Windows windows;
+  private final boolean isInferring;
+  private Windows.@Nullable Over over;
 
-  Aggregates(Run run, Scope scope, Expressions expressions, Call call) {
-    this.run = run;
+  Aggregates(Translator translator, Scope scope, Expressions expressions, Call call) {
+    run = translator.run;
+    isInferring = translator.isInferring;
+    windows = scope.windows;
     this.scope = scope;
     this.expressions = expressions;
     this.call = call;
@@ -94,32 +94,31 @@ final class Aggregates {
   Term term() {
     Options options = call.options();
     Window window = options.over();
-    boolean allowsWindows = scope.allowsWindows;
     check();
     int ownUses = scope.ownUses;
     int outerUses = scope.outerUses;
     scope.groups = window == null ? null : groups;
-    scope.allowsWindows = false;
+    scope.windows = null;
     List<Term> arguments = new ArrayList<>(expressions.terms(call.arguments()));
     inputs.addAll(arguments);
-    order(options.order());
     Term filter =
         options.filter() == null ? null : expressions.condition(options.filter(), "FILTER");
+    inputs.addAll(keys(options.order().stream().map(Order::key).toList()));
     if (window == null && scope.ownUses == ownUses && scope.outerUses > outerUses) {
       throw SqlException.unsupported("an aggregate of only an outer query's columns");
     }
     if (filter != null && !arguments.isEmpty()) {
-      // Aggregates skip NULL. H2's own FILTER fails if the first group has no row that passes.
+      // Aggregates skip NULL.
       Term value = arguments.getFirst();
       arguments.set(
           0, run.opaque(run.term(value.type(), "CASE WHEN %s THEN %s END", filter, value)));
     }
-    over = window == null ? "" : over(window, call.name());
+    over = window == null ? null : over(window);
     Term result =
         WINDOWED.contains(call.name()) ? windowed(call.name(), arguments) : aggregate(arguments);
     scope.groups = groups;
-    scope.allowsWindows = allowsWindows;
-    return result;
+    scope.windows = windows;
+    return window == null ? scope.passed(result) : result;
   }
 
   private void check() {
@@ -130,7 +129,7 @@ final class Aggregates {
           "42809", "window function %s requires an OVER clause".formatted(call.name()));
     } else if (options.over() == null && scope.groups == null) {
       throw new SqlException("42803", "aggregate functions are not allowed here");
-    } else if (options.over() != null && !scope.allowsWindows) {
+    } else if (options.over() != null && windows == null) {
       throw new SqlException("42P20", "window functions are not allowed here");
     } else if (options.over() != null && (options.isDistinct() || isText)) {
       throw SqlException.unsupported("DISTINCT or string_agg over a window");
@@ -140,97 +139,36 @@ final class Aggregates {
     }
   }
 
-  private String order(List<Order> order) {
-    List<String> keys = new ArrayList<>();
-    for (Order each : order) {
-      Term key = run.casts.ordered(expressions.term(each.key()));
-      inputs.add(key);
-      keys.add(
-          key
-              + (each.isDescending() ? " DESC" : "")
-              + (each.hasNullsFirst() ? " NULLS FIRST" : " NULLS LAST"));
-    }
-    return String.join(", ", keys);
+  private List<Term> keys(List<Expr> keys) {
+    return expressions.terms(keys).stream().map(run.casts::ordered).toList();
   }
 
-  private String over(Window window, String name) {
-    List<Term> partition = new ArrayList<>(expressions.terms(window.partition()));
-    partition.replaceAll(run.casts::ordered);
-    inputs.addAll(partition);
-    String order = order(window.order());
-    scope.hasWindows = true;
-    partition.add(scope.holdings.row(inputs));
-    String frame =
-        AGGREGATES.contains(name)
-            ? window.frame()
-            : name.endsWith("_value") ? edgeFrame(window, name) : "";
-    if (!frame.contains("unbounded") && frame.matches(".*\\d.*")) {
-      partition.add(bounded(frame));
+  private Windows.Over over(Window window) {
+    Windows all = Objects.requireNonNull(windows);
+    List<Expr> keys = new ArrayList<>(window.partition());
+    window.order().forEach(each -> keys.add(each.key()));
+    if (isInferring) {
+      scope.windowKeys.addAll(keys);
+      return all.new Over(new Window(List.of(), List.of(), window.frame()), List.of());
     }
-    if (order.isEmpty() && (!AGGREGATES.contains(name) || !frame.isEmpty())) {
-      // H2 wants an order here, so it gets one in which all rows tie.
-      order = scope.holdings.forEachRow(BOOL, List.of(), _ -> ValueBoolean.TRUE).sql();
-    }
-    return " OVER (PARTITION BY %s%s%s)"
-        .formatted(
-            Expressions.join(partition, ", "), order.isEmpty() ? "" : " ORDER BY " + order, frame);
-  }
-
-  /** For each row, H2 would seek the edge of its ties one by one, and could not be stopped. */
-  private static String edgeFrame(Window window, String name) {
-    String frame = window.frame();
-    if (frame.contains("rows")) {
-      return frame;
-    }
-    boolean isPartitionsEdge =
-        window.order().isEmpty()
-            || (name.equals("first_value")
-                ? !frame.contains("between current")
-                : frame.endsWith("following"));
-    if (!isPartitionsEdge) {
-      throw SqlException.unsupported(name + " without a frame of ROWS");
-    }
-    return " rows between unbounded preceding and unbounded following";
-  }
-
-  /** H2 reads a sliding frame anew for each row, and cannot be stopped, so this counts ahead. */
-  private Term bounded(String frame) {
-    long width =
-        Pattern.compile("\\d+")
-            .matcher(frame)
-            .results()
-            .mapToLong(each -> Long.parseLong(each.group()))
-            .sum();
-    long[] rows = {0};
-    return scope.holdings.forEachRow(
-        BOOL,
-        List.of(),
-        _ -> {
-          if (++rows[0] * Math.min(width, rows[0]) > MAX_FRAME_READS) {
-            throw new SqlException(
-                "54000", "a sliding frame's rows times its width is over " + MAX_FRAME_READS);
-          }
-          return ValueBoolean.TRUE;
-        });
+    return all.new Over(window, keys(keys));
   }
 
   private Term windowed(String name, List<Term> arguments) {
+    Windows.Over window = Objects.requireNonNull(over);
     int count = arguments.size();
     if (count == 0 && name.matches("row_number|rank|dense_rank|percent_rank|cume_dist")) {
-      return h2(name.matches("percent_rank|cume_dist") ? FLOAT8 : INT8, name, "");
+      return window.place(name, name.matches("percent_rank|cume_dist") ? FLOAT8 : INT8);
     } else if (count == 1 && name.equals("ntile")) {
-      return h2(INT4, name, distance(name, arguments.getFirst(), 1));
-    } else if (count == 1 && name.matches("lag|lead|first_value|last_value")) {
-      return h2(arguments.getFirst().type(), name, scope.holdings.kept(arguments.getFirst()));
-    } else if ((count == 2 || count == 3) && name.matches("lag|lead")) {
+      return window.tile(distance(name, arguments.getFirst(), 1));
+    } else if (count == 1 && name.matches("first_value|last_value")) {
+      return window.edge(name.equals("first_value"), arguments.getFirst());
+    } else if (count >= 1 && count <= 3 && name.matches("lag|lead")) {
       Term otherwise =
           count == 3 ? arguments.get(2) : run.constant(arguments.getFirst().type(), null);
       List<Term> both = run.casts.unify(name, List.of(arguments.getFirst(), otherwise));
-      Term distance = distance(name, arguments.get(1), 0);
-      return h2(
-          both.getFirst().type(),
-          name,
-          scope.holdings.kept(both.get(0)) + ", " + distance + ", " + both.get(1));
+      Term distance = count == 1 ? run.constant(INT4, 1) : distance(name, arguments.get(1), 0);
+      return window.neighbour(name.equals("lag") ? -1 : 1, both.get(0), distance, both.get(1));
     }
     throw Functions.refusal(name, arguments, false);
   }
@@ -263,24 +201,22 @@ final class Aggregates {
       return total(INT8, name, call.options().isDistinct() ? Casts.distinguishable(value) : value);
     }
     Casts.distinguishable(value);
-
-    Term input = over.isEmpty() ? value : scope.holdings.kept(value);
     if (name.matches("min|max") && type != BOOL && type != SqlType.BYTEA) {
-      return total(type, name, input);
+      return total(type, name, value);
     } else if (name.startsWith("bool_") && type == BOOL) {
-      return total(BOOL, name, input);
+      return total(BOOL, name, value);
     } else if (name.matches("sum|avg") && type.isNumber()) {
       SqlType total =
           type.isWhole() ? NUMERIC : name.equals("avg") && type.isFloat() ? FLOAT8 : type;
-      Term sum = run.strict(total, a -> a.values()[0], total(total, "sum", input));
+      Term sum = run.strict(total, a -> a.values()[0], total(total, "sum", value));
       return name.equals("avg")
-          ? Functions.call(run, "/", List.of(sum, total(INT8, "count", input)))
+          ? Functions.call(run, "/", List.of(sum, total(INT8, "count", value)))
           : run.casts.cast(sum, type.isWhole() && type != INT8 ? INT8 : total);
     } else if (name.matches("(stddev|var).*")
         && type.isNumber()
         && !type.isFloat()
         && !call.options().isDistinct()) {
-      return spread(name, run.casts.cast(input, NUMERIC));
+      return spread(name, run.casts.cast(value, NUMERIC));
     }
     throw Functions.refusal(name, arguments, false);
   }
@@ -330,13 +266,8 @@ final class Aggregates {
   }
 
   private Term total(SqlType type, String name, Term value) {
-    return groups != null && over.isEmpty()
-        ? groups.fold(name, type, value, call.options().isDistinct())
-        : h2(type, name, value);
-  }
-
-  private Term h2(SqlType type, String name, Object arguments) {
-    scope.holdings.slots++;
-    return run.term(type, "%s(%s)%s", name, arguments, over);
+    return over == null
+        ? Objects.requireNonNull(groups).fold(name, type, value, call.options().isDistinct())
+        : over.total(name, type, value);
   }
 }

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.h2.value.Value;
 import org.jspecify.annotations.Nullable;
 
@@ -43,36 +44,67 @@ public final class Engine {
   /** A column of an answer. */
   public record Column(String name, SqlType type) {}
 
+  /** A statement's arguments, which may be read only once their types are known. */
+  public interface Arguments {
+    /** Counts from 0. */
+    @Nullable Object value(int index, SqlType type, ZoneId zone);
+  }
+
+  private static final int MAX_HEADING = 1 << 20;
+  private static final Pattern PARAMETER = Pattern.compile("\\$(\\d{1,5})");
+
   private final Memory memory;
 
   Engine(Memory memory) {
     this.memory = memory;
   }
 
+  /** As the other form, with no arguments. */
+  public Prepared prepare(Context context, String sql, List<@Nullable SqlType> declared) {
+    return prepare(context, sql, declared, null);
+  }
+
   /**
    * Parses one statement, and refuses any but a query.
    *
    * @param declared the types of {@code $1} and on. One that is null or left out is inferred
+   * @param arguments with none, a table as of a parameter has the columns of the basis
    */
-  public Prepared prepare(Context context, String sql, List<@Nullable SqlType> declared) {
+  public Prepared prepare(
+      Context context,
+      String sql,
+      List<@Nullable SqlType> declared,
+      @Nullable Arguments arguments) {
     return within(
         context,
         run -> {
           try (run.memory) {
             Query query = QueryParser.parse(sql);
-            Translator first = new Translator(run, declared, List.of());
-            List<Column> columns = first.table(query, null).columns();
+            List<@Nullable SqlType> known = declared;
+            if (mayLackTypes(sql, declared)) {
+              Translator inferring = new Translator(run, declared, arguments, true);
+              inferring.table(query, null);
+              known = inferring.parameters;
+            }
             List<SqlType> types =
-                first.parameters.stream()
-                    .map(type -> Objects.requireNonNullElse(type, SqlType.TEXT))
-                    .toList();
-            if (!types.equals(declared)) {
-              // A parameter may have been used before it met its type.
-              columns = new Translator(run, types, List.of()).table(query, null).columns();
+                known.stream().map(type -> Objects.requireNonNullElse(type, SqlType.TEXT)).toList();
+            List<Column> columns =
+                new Translator(run, types, arguments, false).table(query, null).columns();
+            if (columns.stream().mapToLong(each -> each.name().length()).sum() > MAX_HEADING) {
+              throw new SqlException(
+                  "54000", "an answer's names may have " + MAX_HEADING + " characters in all");
             }
             return new Prepared(this, sql, new SoftReference<>(query), types, columns);
           }
         });
+  }
+
+  private static boolean mayLackTypes(String sql, List<@Nullable SqlType> declared) {
+    return PARAMETER
+        .matcher(sql)
+        .results()
+        .mapToInt(each -> Integer.parseInt(each.group(1)) - 1)
+        .anyMatch(i -> i < 0 || i >= declared.size() || declared.get(i) == null);
   }
 
   /** Gives back the run's memory if the work fails. */
@@ -113,11 +145,12 @@ public final class Engine {
       return engine.within(
           context,
           run -> {
-            Translator translator = new Translator(run, parameters, arguments);
+            Translator translator =
+                new Translator(run, parameters, (i, _, _) -> arguments.get(i), false);
             Query query = Objects.requireNonNullElseGet(parsed.get(), () -> QueryParser.parse(sql));
             Translator.Table table = translator.table(query, null);
             if (!table.columns().equals(columns)) {
-              throw new SqlException("0A000", "cached plan must not change result type");
+              throw SqlException.stale();
             }
             Iterator<Value[]> rows =
                 run.h2.with(translator.relations, () -> table.source().scan(new BitSet()));

@@ -5,6 +5,7 @@ import dev.varve.sql.engine.Lexer.Token;
 import dev.varve.sql.engine.Syntax.Call;
 import dev.varve.sql.engine.Syntax.Cast;
 import dev.varve.sql.engine.Syntax.Expr;
+import dev.varve.sql.engine.Syntax.Frame;
 import dev.varve.sql.engine.Syntax.Literal;
 import dev.varve.sql.engine.Syntax.Name;
 import dev.varve.sql.engine.Syntax.Options;
@@ -254,6 +255,9 @@ final class ExpressionParser {
     }
     String text = in.next().text();
     if (seesUnit(cast)) {
+      if (!text.matches(" *[-+]?\\d+ *")) {
+        throw SqlException.unsupported("a unit after an interval that is not a whole number");
+      }
       text += " " + in.next().text();
     }
     return new Cast(text(text), cast.type(), cast.label(), cast.digits());
@@ -388,7 +392,7 @@ final class ExpressionParser {
     List<Expr> partition = in.takes("partition", "by") ? in.list(this::expression) : List.of();
     List<Order> order = order();
     if (!in.sees("rows") && !in.sees("range")) {
-      return new Window(partition, order, "");
+      return new Window(partition, order, Frame.USUAL);
     }
     String unit = in.next().text();
     boolean hasEnd = in.takes("between");
@@ -396,12 +400,25 @@ final class ExpressionParser {
     if (hasEnd) {
       in.expect("and");
     }
-    String frame = start + " and " + (hasEnd ? bound(unit) : "current row");
+    String end = hasEnd ? bound(unit) : "current row";
+    String frame = start + " and " + end;
     if (frame.matches(
         "unbounded following.*|.*and unbounded preceding|.*(row|following) and.*preceding|.*following and current row")) {
       throw new SqlException("42P20", "a window's frame cannot be between " + frame);
     }
-    return new Window(partition, order, " " + unit + " between " + frame);
+    return new Window(
+        partition, order, new Frame(unit.equals("range"), distance(start), distance(end)));
+  }
+
+  private static long distance(String bound) {
+    String first = bound.substring(0, bound.indexOf(' '));
+    long rows =
+        switch (first) {
+          case "current" -> 0;
+          case "unbounded" -> Frame.UNBOUNDED;
+          default -> Long.parseLong(first);
+        };
+    return bound.endsWith("preceding") ? -rows : rows;
   }
 
   private String bound(String unit) {

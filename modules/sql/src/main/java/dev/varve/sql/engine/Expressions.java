@@ -50,7 +50,7 @@ final class Expressions {
         expression instanceof Call || expression instanceof Cast || expression instanceof Subquery;
     Term key = groups != null && isComputed ? groups.key(scope.resolve(expression)) : null;
     if (key != null) {
-      return key;
+      return scope.passed(key);
     }
     return switch (expression) {
       case Literal literal -> literal(literal);
@@ -62,7 +62,8 @@ final class Expressions {
         yield cast.digits().isEmpty() ? value : run.casts.fit(value, cast.digits());
       }
       case Subquery subquery -> subquery(subquery);
-      case Call call when Aggregates.serves(call) -> new Aggregates(run, scope, this, call).term();
+      case Call call when Aggregates.serves(call) ->
+          new Aggregates(translator, scope, this, call).term();
       case Call call when !call.options().equals(Options.NONE) ->
           throw new SqlException(
               "42883", call.name() + " is not an aggregate or a window function that Varve has");
@@ -86,9 +87,8 @@ final class Expressions {
     return switch (name) {
       case "AND", "OR" -> run.term(BOOL, "%s", join(conditions(name, arguments), " " + name + " "));
       case "NOT" -> run.term(BOOL, "NOT %s", conditions(name, arguments).getFirst());
-      case "IS TRUE", "IS FALSE" ->
-          run.term(BOOL, "%s %s", conditions(name, arguments).getFirst(), name);
-      case "IS NULL" -> run.term(BOOL, "%s IS NULL", arguments.getFirst());
+      case "IS TRUE", "IS FALSE" -> unindexed(conditions(name, arguments).getFirst() + " " + name);
+      case "IS NULL" -> unindexed(arguments.getFirst() + " IS NULL");
       case "=", "<>", "<", "<=", ">", ">=", "IS DISTINCT FROM" ->
           compare(arguments.get(0), name, arguments.get(1));
       case "IN" -> in(arguments);
@@ -109,7 +109,16 @@ final class Expressions {
       scope.relations.forEach(
           table -> both.forEach(side -> table.offerKey(side, Source.UNINDEXED)));
     }
-    return run.term(BOOL, "%s %s %s", both.get(0), operator, both.get(1));
+    Term test = run.term(BOOL, "%s %s %s", both.get(0), operator, both.get(1));
+    return operator.equals("=") ? test : unindexed(test.sql());
+  }
+
+  /**
+   * Hides a test from H2's look-ups. So a look-up of NULL is always for {@code =}, and no other
+   * test makes H2 give up those of an IN.
+   */
+  private Term unindexed(String test) {
+    return run.term(BOOL, "COALESCE(%s, NULL)", test);
   }
 
   /**
@@ -219,9 +228,9 @@ final class Expressions {
    * outer join's condition has it. So such a subquery is a statement of its own, with parameters.
    */
   private Term subquery(Subquery subquery) {
-    Term operand = subquery.operand() == null ? null : term(subquery.operand());
     Scope inner = new Scope(run, scope, false);
     Selection selection = translator.select(subquery.query(), inner);
+    Term operand = subquery.operand() == null ? null : term(subquery.operand());
     List<Term> results = selection.values;
     String test = subquery.use();
     if (!test.equals("EXISTS") && results.size() != 1) {

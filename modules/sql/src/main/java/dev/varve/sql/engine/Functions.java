@@ -339,8 +339,8 @@ final class Functions {
         TIMESTAMP);
     define("-", INTERVAL, a -> Times.minus(instant(a, 0), instant(a, 1)), TIMESTAMPTZ, TIMESTAMPTZ);
     define("-", INTERVAL, a -> span(a, 0).times(-1), INTERVAL);
-    define("*", INTERVAL, a -> span(a, 0).times(a.whole(1)), INTERVAL, INT8);
-    define("*", INTERVAL, a -> span(a, 1).times(a.whole(0)), INT8, INTERVAL);
+    define("*", INTERVAL, a -> span(a, 0).scaled(a.whole(1)), INTERVAL, INT8);
+    define("*", INTERVAL, a -> span(a, 1).scaled(a.whole(0)), INT8, INTERVAL);
   }
 
   private static void defineCalendar() {
@@ -356,7 +356,7 @@ final class Functions {
             INTERVAL, a -> Times.extract(field.apply(a), span(a, 1)));
     parts.forEach((type, part) -> {
       define("extract", NUMERIC, part::apply, TEXT, type);
-      define("date_part", FLOAT8, part::apply, TEXT, type);
+      define("date_part", FLOAT8, a -> Times.asFloat(field.apply(a), part.apply(a)), TEXT, type);
     });
     define("date_trunc", TIMESTAMP, a -> Times.truncate(a.text(0), local(a, 1)), TEXT, TIMESTAMP);
     define(

@@ -69,6 +69,7 @@ final class Grouping implements Source {
   private final List<Expr> keys;
   private final Run run;
   private final Scope scope;
+  private final boolean isInferring;
   private final String source;
   private final Relation relation;
   private final List<Term> inputs;
@@ -80,6 +81,7 @@ final class Grouping implements Source {
     this.keys = keys;
     this.source = source;
     run = translator.run;
+    isInferring = translator.isInferring;
     inputs = new ArrayList<>(terms);
     relation = translator.relation(terms.stream().map(Term::type).toList(), this);
     relation.imports = scope.imports;
@@ -97,6 +99,9 @@ final class Grouping implements Source {
 
   /** Returns null for what is not a key. */
   @Nullable Term key(Expr resolved) {
+    if (isInferring && resolved instanceof Syntax.Resolved column) {
+      return column.field().term();
+    }
     int index = keys.indexOf(resolved);
     return index < 0
         ? null
@@ -108,13 +113,7 @@ final class Grouping implements Source {
     if (name.equals("count")) {
       return fold(type, value, isDistinct, collectingAndThen(counting(), ValueBigint::get));
     }
-    // H2's decimals hold any sum of floats, also an infinite one.
-    int exact = value.type().isFloat() ? Value.DECFLOAT : Value.NUMERIC;
-    int sign = name.matches("min|bool_and") ? -1 : 1;
-    BinaryOperator<Value> step =
-        name.equals("sum")
-            ? (sum, x) -> Run.isNull(sum) ? x.convertTo(exact) : sum.add(x.convertTo(exact))
-            : (best, x) -> Run.isNull(best) || sign * run.h2.compare(x, best) > 0 ? x : best;
+    BinaryOperator<Value> step = step(run, name, value.type());
     BinaryOperator<Value> counted =
         (before, x) -> {
           Value after = step.apply(before, x);
@@ -123,6 +122,19 @@ final class Grouping implements Source {
         };
     int input = input(value);
     return fold(type, value, isDistinct, reducing(ValueNull.INSTANCE, row -> row[input], counted));
+  }
+
+  /** Returns what makes one total of two, for all but count. NULL stands for no rows. */
+  static BinaryOperator<Value> step(Run run, String name, SqlType type) {
+    // H2's decimals hold any sum of floats, also an infinite one.
+    int exact = type.isFloat() ? Value.DECFLOAT : Value.NUMERIC;
+    int sign = name.matches("min|bool_and") ? -1 : 1;
+    return name.equals("sum")
+        ? (a, b) ->
+            Run.isNull(b)
+                ? a.convertTo(exact)
+                : Run.isNull(a) ? b.convertTo(exact) : a.convertTo(exact).add(b.convertTo(exact))
+        : (a, b) -> Run.isNull(a) || (!Run.isNull(b) && sign * run.h2.compare(b, a) > 0) ? b : a;
   }
 
   /** Adds string_agg. Its terms are the text, and then the keys that the order numbers. */

@@ -28,10 +28,9 @@ import org.h2.value.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A run's use of H2, which joins and filters rows, and works out windows and sets. The run borrows
- * an empty database in memory, adds its tables, and takes them out again. H2 keeps no plan or
- * result beyond that, so one caller's rows cannot reach another. It is public only because H2 calls
- * it.
+ * A run's use of H2, which joins and filters rows, and works out sets. The run borrows an empty
+ * database in memory, adds its tables, and takes them out again. H2 keeps no plan or result beyond
+ * that, so one caller's rows cannot reach another. It is public only because H2 calls it.
  */
 public final class H2 {
   /** H2's rewrites of conditions are off, since they only help indexes that Varve lacks. */
@@ -77,8 +76,8 @@ public final class H2 {
   }
 
   /**
-   * Hands on each row until the taker returns false: as it is made, unless the query has windows or
-   * sets. The plan is kept until the run ends.
+   * Hands on each row until the taker returns false: as it is made, unless the query has sets. The
+   * plan is kept until the run ends.
    */
   void stream(String sql, Value[] arguments, Predicate<Value[]> taker) {
     Query query = plans.get(sql);

@@ -42,14 +42,29 @@ public final class Lexer {
 
   public static List<Token> tokens(String sql) {
     Lexer lexer = new Lexer(sql);
-    while (lexer.at < sql.length()) {
-      lexer.next();
-      if (lexer.tokens.size() > MAX_TOKENS) {
+    lexer.readAll();
+    return lexer.tokens;
+  }
+
+  /** Returns the tokens up to any fault in the text. */
+  public static List<Token> soundTokens(String sql) {
+    Lexer lexer = new Lexer(sql);
+    try {
+      lexer.readAll();
+    } catch (SqlException _) {
+      // Whoever parses the text reports it.
+    }
+    return lexer.tokens;
+  }
+
+  private void readAll() {
+    while (at < sql.length()) {
+      next();
+      if (tokens.size() > MAX_TOKENS) {
         throw new SqlException(
             "54001", "the statement has over " + MAX_TOKENS + " words and signs");
       }
     }
-    return lexer.tokens;
   }
 
   private void next() {

@@ -95,7 +95,7 @@ final class Relation {
     return Memory.bytes(current);
   }
 
-  /** Returns exactly the rows that have the given values. NULL finds NULL, as IS NULL needs. */
+  /** Returns exactly the rows that have the given values. NULL equals none. */
   Iterator<Value[]> find(@Nullable Value[] wanted) {
     run.check();
     BitSet given = new BitSet();
@@ -103,11 +103,11 @@ final class Relation {
     for (int column = 0; column < wanted.length; column++) {
       Value value = wanted[column];
       if (value != null) {
+        if (Run.isNull(value)) {
+          return Collections.emptyIterator();
+        }
         given.set(column);
-        best =
-            !Run.isNull(value) && (best < 0 || source.cost(column) < source.cost(best))
-                ? column
-                : best;
+        best = best < 0 || source.cost(column) < source.cost(best) ? column : best;
       }
     }
 

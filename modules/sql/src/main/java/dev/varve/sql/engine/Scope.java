@@ -48,8 +48,11 @@ final class Scope {
   /** The groups, while an expression is being translated that is worked out once for each. */
   @Nullable Grouping groups;
 
-  boolean allowsWindows;
-  boolean hasWindows;
+  /** The windows, while an expression is being translated that is worked out after them. */
+  @Nullable Windows windows;
+
+  /** The keys of windows, which are the last to give parameters their types. */
+  final List<Expr> windowKeys = new ArrayList<>();
 
   /** How often its own columns have been named, and how often those of a query around it. */
   int ownUses;
@@ -118,7 +121,12 @@ final class Scope {
           "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function"
               .formatted(field.name));
     }
-    return term;
+    return passed(term);
+  }
+
+  /** Returns a value of a row or a group, as it is read after any windows. */
+  Term passed(Term value) {
+    return windows == null || value.constant() != null ? value : windows.pass(value);
   }
 
   /** Returns the parameter of H2's that brings in a value of the query around this one. */

@@ -17,6 +17,7 @@ import dev.varve.sql.engine.Syntax.Window;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -41,6 +42,11 @@ final class Selection {
   final List<String> names = new ArrayList<>();
   final List<Term> values;
   private final Run run;
+  private final Translator translator;
+
+  /** The results that are named after a stored column. */
+  private final BitSet stored = new BitSet();
+
   private final Scope scope;
   private final Expressions expressions;
   private final boolean isDistinct;
@@ -57,15 +63,13 @@ final class Selection {
   /** The scope has the tables of FROM, whose translation is given. */
   Selection(Translator translator, Scope scope, Select select, Query query, String from) {
     this.scope = scope;
+    this.translator = translator;
     run = translator.run;
     expressions = new Expressions(translator, scope);
     isDistinct = select.isDistinct();
     select.outputs().forEach(this::add);
     checkWidth(query.order().size() + select.groups().size() + select.distinctOn().size());
     clauses.append(from);
-    if (select.where() != null) {
-      clauses.append(" WHERE ").append(expressions.condition(select.where(), "WHERE"));
-    }
     List<Order> order =
         query.order().stream()
             .map(each ->
@@ -79,20 +83,55 @@ final class Selection {
         !select.groups().isEmpty()
             || select.having() != null
             || Stream.of(outputs, sortKeys, on).flatMap(List::stream).anyMatch(Aggregates::areIn);
-    if (isGrouped) {
-      group(translator, select);
-    }
-    scope.allowsWindows = true;
-    values = expressions.terms(outputs);
-    scope.holdings.slots += values.size();
-    Term isFirst = distinguish(on, order, sortKeys);
-    order.forEach(this::sortBy);
-    if (isFirst != null) {
-      clauses.append(" QUALIFY ").append(isFirst);
+    if (translator.isInferring) {
+      values = infer(select, isGrouped, sortKeys, on);
+    } else {
+      filter(select.where(), "WHERE");
+      if (isGrouped) {
+        group(groupKeys(select));
+        filter(select.having(), "HAVING");
+      }
+      if (!on.isEmpty()
+          || Stream.of(outputs, sortKeys).flatMap(List::stream).anyMatch(Aggregates::hasWindow)) {
+        scope.windows = new Windows(translator, scope, clauses.toString());
+        clauses.replace(0, clauses.length(), scope.windows.from());
+      }
+      values = expressions.terms(outputs);
+      Term isFirst = distinguish(on, order, sortKeys);
+      order.forEach(this::sortBy);
+      if (isFirst != null) {
+        clauses.append(" WHERE ").append(isFirst);
+      }
     }
     Expressions constants = new Expressions(translator, new Scope(run, scope, true));
     offset = count(constants, query.offset(), "OFFSET", 0);
     limit = count(constants, query.limit(), "LIMIT", ALL_ROWS);
+    scope.windows = null;
+    expressions.terms(scope.windowKeys);
+  }
+
+  /**
+   * Meets the clauses in PostgreSQL's order, since a parameter keeps the first type that it gets.
+   */
+  private List<Term> infer(Select select, boolean isGrouped, List<Expr> sortKeys, List<Expr> on) {
+    if (isGrouped) {
+      group(List.of());
+    }
+    scope.windows = new Windows(translator, scope, "");
+    List<Term> results = expressions.terms(outputs);
+    filter(select.where(), "WHERE");
+    filter(select.having(), "HAVING");
+    Stream.of(sortKeys, groupKeys(select), on)
+        .flatMap(List::stream)
+        .filter(key -> !outputs.contains(key))
+        .forEach(expressions::term);
+    return results;
+  }
+
+  private void filter(@Nullable Expr condition, String clause) {
+    if (condition != null) {
+      clauses.append(" WHERE ").append(expressions.condition(condition, clause));
+    }
   }
 
   /**
@@ -109,7 +148,6 @@ final class Selection {
     if (resultsAt > 0) {
       all.addAll(results);
     }
-    all.replaceAll(each -> scope.hasWindows ? scope.holdings.kept(each) : each);
     String sql = "SELECT " + Expressions.join(all, ", ") + clauses;
     return _ -> {
       long start = offset.getAsLong();
@@ -145,12 +183,16 @@ final class Selection {
   private void add(Output output) {
     if (output.value() instanceof Reference star && star.column() == null) {
       for (Scope.Field field : scope.star(star.table())) {
+        stored.set(names.size(), field.isStored());
         names.add(field.name());
         outputs.add(new Resolved(field));
       }
     } else {
       Expr value = scope.resolve(output.value());
       names.add(output.alias() == null ? label(value) : output.alias().text());
+      stored.set(
+          outputs.size(),
+          output.alias() == null && translator.storedNames.contains(names.getLast()));
       outputs.add(value);
     }
     checkWidth(outputs.size());
@@ -163,7 +205,7 @@ final class Selection {
   }
 
   /** Returns the name that PostgreSQL gives a result. */
-  private static String label(Expr value) {
+  private String label(Expr value) {
     String fallback =
         value instanceof Cast cast
             ? cast.label()
@@ -171,26 +213,33 @@ final class Selection {
     return Objects.requireNonNullElse(ownName(value), fallback);
   }
 
-  private static @Nullable String ownName(Expr value) {
+  private @Nullable String ownName(Expr value) {
     return switch (value) {
       case Resolved resolved -> resolved.field().name();
       case Reference reference -> reference.column() == null ? null : reference.column().text();
       case Cast cast -> ownName(cast.value());
       case Call call when call.name().equals("CASE") -> ownName(call.arguments().getLast());
       case Call call -> Character.isLowerCase(call.name().charAt(0)) ? call.name() : null;
-      case Subquery subquery when subquery.use().isEmpty() -> firstName(subquery.query());
+      case Subquery subquery when subquery.use().isEmpty() -> {
+        String name = firstName(subquery.query());
+        yield name != null
+            ? name
+            : translator.select(subquery.query(), new Scope(run, scope, false)).names.getFirst();
+      }
       case Subquery subquery -> subquery.operand() == null ? "exists" : null;
       default -> null;
     };
   }
 
-  private static String firstName(Syntax.Body body) {
+  /** Returns null for a star, whose columns only a translation finds. */
+  private @Nullable String firstName(Syntax.Body body) {
     return switch (body) {
       case Query query -> firstName(query.body());
       case Syntax.Combined combined -> firstName(combined.left());
       case Select select -> {
         Output first = select.outputs().getFirst();
-        yield first.alias() == null ? label(first.value()) : first.alias().text();
+        boolean isStar = first.value() instanceof Reference star && star.column() == null;
+        yield isStar ? null : first.alias() == null ? label(first.value()) : first.alias().text();
       }
       default -> "column1";
     };
@@ -218,7 +267,10 @@ final class Selection {
         && (prefersResult || Scope.among(scope.visible.fields(), name) == null)) {
       List<Expr> named =
           IntStream.range(0, outputs.size())
-              .filter(i -> names.get(i).equals(name.text()))
+              .filter(i ->
+                  stored.get(i)
+                      ? name.matchesStored(names.get(i))
+                      : names.get(i).equals(name.text()))
               .mapToObj(outputs::get)
               .distinct()
               .toList();
@@ -231,15 +283,15 @@ final class Selection {
     return scope.resolve(key);
   }
 
+  private List<Expr> groupKeys(Select select) {
+    return select.groups().stream().map(each -> key(each, "GROUP BY", false)).toList();
+  }
+
   /** From here on, the groups are the rows. */
-  private void group(Translator translator, Select select) {
-    List<Expr> keys = select.groups().stream().map(each -> key(each, "GROUP BY", false)).toList();
+  private void group(List<Expr> keys) {
     List<Term> terms = expressions.terms(keys).stream().map(Casts::distinguishable).toList();
     scope.groups = new Grouping(translator, scope, keys, terms, clauses.toString());
     clauses.replace(0, clauses.length(), scope.groups.from());
-    if (select.having() != null) {
-      clauses.append(" WHERE ").append(expressions.condition(select.having(), "HAVING"));
-    }
   }
 
   /** Returns the test for the rows that DISTINCT ON keeps, if there is one. */
@@ -258,7 +310,7 @@ final class Selection {
       } else if (Stream.concat(on.stream(), sortKeys.stream()).anyMatch(Aggregates::hasWindow)) {
         throw SqlException.unsupported("a window in the keys or the order of DISTINCT ON");
       }
-      Options over = new Options(false, List.of(), null, new Window(on, order, ""));
+      Options over = new Options(false, List.of(), null, new Window(on, order, Syntax.Frame.USUAL));
       return run.term(
           SqlType.BOOL, "%s = 1", expressions.term(new Call("row_number", List.of(), over)));
     }

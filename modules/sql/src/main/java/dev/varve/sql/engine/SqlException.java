@@ -27,4 +27,9 @@ public final class SqlException extends RuntimeException {
   public String state() {
     return state;
   }
+
+  /** JDBC prepares a statement anew on these words. */
+  public static SqlException stale() {
+    return new SqlException("0A000", "cached plan must not change result type");
+  }
 }

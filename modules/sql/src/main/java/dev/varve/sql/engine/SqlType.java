@@ -1,5 +1,6 @@
 package dev.varve.sql.engine;
 
+import java.math.BigDecimal;
 import java.util.Locale;
 
 /**
@@ -39,6 +40,13 @@ public enum SqlType {
           Math.toIntExact(Math.multiplyExact(factor, months)),
           Math.toIntExact(Math.multiplyExact(factor, days)),
           Math.multiplyExact(factor, micros));
+    }
+
+    /** As {@link #times}, but in floats, as PostgreSQL's operator multiplies. */
+    Interval scaled(long factor) {
+      Interval exact = times(factor);
+      BigDecimal rounded = new BigDecimal((double) micros * (double) factor);
+      return new Interval(exact.months, exact.days, rounded.longValueExact());
     }
   }
 

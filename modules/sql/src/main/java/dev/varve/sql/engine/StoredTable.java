@@ -19,6 +19,7 @@ import dev.varve.peer.FilteredConnection;
 import dev.varve.sql.engine.Engine.Column;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -82,6 +83,12 @@ final class StoredTable implements Source {
       columns.add(new Column(SqlNames.NUMBER, SqlType.INT8));
     }
     if (isHistory) {
+      for (int i = 1; i <= attributes.size(); i++) {
+        Column own = columns.get(i);
+        if (Stream.of(SqlNames.FROM_T, SqlNames.TO_T).anyMatch(own.name()::equalsIgnoreCase)) {
+          columns.set(i, new Column(own.name() + "_" + attributes.get(i - 1).id(), own.type()));
+        }
+      }
       columns.add(new Column(SqlNames.FROM_T, SqlType.INT8));
       columns.add(new Column(SqlNames.TO_T, SqlType.INT8));
     }
@@ -165,7 +172,8 @@ final class StoredTable implements Source {
     }
     Attribute attribute = attributes.get(column - 1);
     Object v = Objects.requireNonNull(Carrier.unpack(columns.get(column).type(), value));
-    if (attribute.isRef() && !isId((Long) v)) {
+    if ((attribute.isRef() && !isId((Long) v))
+        || (v instanceof LocalDate day && (day.getYear() < 0 || day.getYear() > 9999))) {
       return Collections.emptyIterator();
     }
     Iterator<Datom> holders =

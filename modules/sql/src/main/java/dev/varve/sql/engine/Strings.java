@@ -51,6 +51,10 @@ final class Strings {
   }
 
   static String right(String text, long count) {
+    if (count == Integer.MIN_VALUE) {
+      // PostgreSQL 15 overflows here, and gives the whole text.
+      throw new ArithmeticException();
+    }
     return substring(
         text, 1 + (count < 0 ? -count : Math.max(0, length(text) - count)), MAX_LENGTH);
   }

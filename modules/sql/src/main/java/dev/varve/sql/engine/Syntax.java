@@ -44,8 +44,14 @@ interface Syntax {
     static final Options NONE = new Options(false, List.of(), null, null);
   }
 
-  /** The frame is made of keywords and checked numbers, in words that H2 shares. */
-  record Window(List<Expr> partition, List<Order> order, String frame) {}
+  /** What follows OVER. */
+  record Window(List<Expr> partition, List<Order> order, Frame frame) {}
+
+  /** Its edges are distances from the current row, or for RANGE from the rows that tie with it. */
+  record Frame(boolean isRange, long start, long end) {
+    static final long UNBOUNDED = Long.MAX_VALUE / 2;
+    static final Frame USUAL = new Frame(true, -UNBOUNDED, 0);
+  }
 
   /** Its use is EXISTS, a comparison of the operand with ANY or ALL, or empty for its one value. */
   record Subquery(String use, @Nullable Expr operand, Query query) implements Expr {}

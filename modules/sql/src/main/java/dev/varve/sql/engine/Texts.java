@@ -2,6 +2,7 @@ package dev.varve.sql.engine;
 
 import dev.varve.sql.engine.SqlType.Interval;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -144,6 +145,12 @@ public final class Texts {
       return number.toString();
     }
     BigDecimal shortest = new BigDecimal(number.toString()).stripTrailingZeros();
+    // Java writes at least two digits, where one may do for the least floats.
+    BigDecimal single = shortest.round(new MathContext(1));
+    if (number.equals(
+        number instanceof Float ? (Number) single.floatValue() : (Number) single.doubleValue())) {
+      shortest = single.stripTrailingZeros();
+    }
     int exponent = shortest.precision() - shortest.scale() - 1;
     return exponent >= -4 && exponent < plainDigits
         ? shortest.toPlainString()

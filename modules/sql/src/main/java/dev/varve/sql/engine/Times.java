@@ -168,6 +168,13 @@ final class Times {
     };
   }
 
+  /** PostgreSQL adds a second's fraction to it as a float, which rounds twice. */
+  static double asFloat(String field, BigDecimal part) {
+    return field.equals("second")
+        ? part.intValue() + part.remainder(BigDecimal.ONE).doubleValue()
+        : part.doubleValue();
+  }
+
   static @Nullable String toChar(LocalDateTime local, String template) {
     StringBuilder text = new StringBuilder();
     Matcher part = TEMPLATE.matcher(template);

@@ -38,7 +38,7 @@ public final class Tokens {
     return Set.of(list.split(" "));
   }
 
-  Token peek(int ahead) {
+  public Token peek(int ahead) {
     return at + ahead < all.size() ? all.get(at + ahead) : END;
   }
 

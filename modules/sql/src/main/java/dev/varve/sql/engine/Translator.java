@@ -64,14 +64,24 @@ final class Translator {
   /** The parameters' types. One that is null gets the first type that it meets. */
   final List<@Nullable SqlType> parameters;
 
-  private final List<@Nullable Object> arguments;
+  /**
+   * Whether it only gives parameters their types. It then reads clauses in PostgreSQL's order, and
+   * its terms cannot be run.
+   */
+  final boolean isInferring;
+
+  private final Engine.@Nullable Arguments arguments;
 
   /** These need no quotes for their capitals, also when a subquery passes them on. */
-  private final Set<String> storedNames = new HashSet<>();
+  final Set<String> storedNames = new HashSet<>();
 
   /** With no arguments, each parameter reads as NULL, and the translation only describes. */
   Translator(
-      Run run, List<? extends @Nullable SqlType> parameters, List<@Nullable Object> arguments) {
+      Run run,
+      List<? extends @Nullable SqlType> parameters,
+      Engine.@Nullable Arguments arguments,
+      boolean isInferring) {
+    this.isInferring = isInferring;
     this.run = run;
     this.parameters = new ArrayList<>(parameters);
     this.arguments = arguments;
@@ -86,8 +96,7 @@ final class Translator {
     }
     SqlType type = parameters.get(number - 1);
     if (type != null) {
-      Object value = arguments.isEmpty() ? null : arguments.get(number - 1);
-      return run.constant(type == SqlType.UUID ? SqlType.TEXT : type, value);
+      return argument(number, type);
     }
     Term text = run.constant(SqlType.TEXT, null);
     return new Term(
@@ -96,8 +105,13 @@ final class Translator {
         text.constant(),
         met -> {
           parameters.set(number - 1, Objects.requireNonNullElse(parameters.get(number - 1), met));
-          return run.constant(met, null);
+          return argument(number, met);
         });
+  }
+
+  private Term argument(int number, SqlType type) {
+    Object value = arguments == null ? null : arguments.value(number - 1, type, run.context.zone());
+    return run.constant(type == SqlType.UUID ? SqlType.TEXT : type, value);
   }
 
   Table table(Body body, @Nullable Scope outer) {
@@ -169,8 +183,7 @@ final class Translator {
     String sql =
         Stream.of(left, right)
             .map(side -> relation(side.maker.apply(types)))
-            .map(side ->
-                side.query(types) + " WHERE " + new Holdings(run, List.of(side)).row(List.of()))
+            .map(side -> side.query(types) + " WHERE " + new Holdings(run, List.of(side)).row())
             .collect(Collectors.joining(" " + operator + " "));
     Source rows =
         _ -> {
@@ -262,7 +275,7 @@ final class Translator {
       case Long t -> db.asOf(t);
       case Instant instant -> db.asOf(instant);
       case null, default -> {
-        if (!arguments.isEmpty() || parameters.isEmpty()) {
+        if (!isInferring && (arguments != null || parameters.isEmpty())) {
           throw new SqlException("22004", clause + " must not be NULL");
         }
         yield db;

@@ -37,6 +37,7 @@ final class ConsoleQuery {
   static Lines answer(SqlServer server, Request request) {
     String text = Objects.requireNonNullElse(request.text("sql"), "");
     long limit = request.number("limit", 1, Long.MAX_VALUE, Long.MAX_VALUE);
+    Reads.noteAsked(request);
     Share working = new Share(server.workingBytes, 0);
     try {
       // The fixed part stands for its thread, and so bounds their number.

@@ -1,7 +1,6 @@
 package dev.varve.sql.wire;
 
 import dev.varve.model.VarveException;
-import dev.varve.server.auth.Access;
 import dev.varve.server.auth.Authenticator;
 import dev.varve.sql.engine.SqlException;
 import java.time.Duration;
@@ -27,7 +26,7 @@ final class Conversation {
   private final SqlServer server;
   private final Link link;
   private final Authenticator.Visitor watcher;
-  private final String authorization;
+  private final Pass pass;
   private final Protocol protocol;
   private final Thread thread = Thread.ofPlatform().daemon().name("sql").unstarted(this::run);
   private long key;
@@ -48,11 +47,10 @@ final class Conversation {
     this.link = link;
     this.working = new Share(server.workingBytes, SqlServer.OWN_WORKING_BYTES);
     this.watcher = gate;
-    this.authorization = "Bearer " + token;
-    this.user = gate.admit(authorization, Access.READ).name();
+    this.pass = Pass.signIn(gate, token);
+    this.user = pass.caller().name();
     Settings settings = new Settings(parameters);
-    this.protocol =
-        new Protocol(server, this, settings, new Reads(server, settings, authorization));
+    this.protocol = new Protocol(server, this, settings, new Reads(server, settings, pass));
   }
 
   void start(long cancelKey) {
@@ -166,7 +164,7 @@ final class Conversation {
       if (cancelled != null) {
         cancel(cancelled);
       } else if (watcher.renewal().isDone()) {
-        watcher.admit(authorization, Access.READ);
+        pass.admit(watcher);
       }
     } catch (RuntimeException e) {
       switch (VarveException.from(e).code()) {

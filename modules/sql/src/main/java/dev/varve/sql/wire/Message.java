@@ -2,11 +2,9 @@ package dev.varve.sql.wire;
 
 import dev.varve.sql.engine.SqlException;
 import dev.varve.sql.engine.SqlType;
-import dev.varve.sql.engine.Texts;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
-import java.time.ZoneId;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -23,16 +21,23 @@ record Message(char kind, ByteBuf body) {
     }
 
     Formats of(int values) {
-      if (binary.length > 1 && binary.length != values) {
+      if (!suit(values)) {
         throw violation(binary.length + " formats were given for " + values + " values");
       }
       return this;
+    }
+
+    boolean suit(int values) {
+      return binary.length <= 1 || binary.length == values;
     }
 
     boolean isBinary(int index) {
       return binary.length > 0 && binary[binary.length == 1 ? 0 : index];
     }
   }
+
+  /** The OID of char(n). */
+  static final int PADDED = 1042;
 
   static SqlException violation(String message) {
     return new SqlException("08P01", message);
@@ -43,7 +48,7 @@ record Message(char kind, ByteBuf body) {
     return switch (oid) {
       case 0, 705 -> null;
       // name, char(n) and varchar
-      case 19, 1042, 1043 -> SqlType.TEXT;
+      case 19, PADDED, 1043 -> SqlType.TEXT;
       default ->
           Arrays.stream(SqlType.values())
               .filter(type -> type.oid() == oid)
@@ -124,12 +129,9 @@ record Message(char kind, ByteBuf body) {
     return new Formats(binary);
   }
 
-  @Nullable Object value(SqlType type, boolean binary, ZoneId zone) {
+  /** Reads a value's bytes, or null. */
+  @Nullable ByteBuf value() {
     int length = integer();
-    if (length == -1) {
-      return null;
-    }
-    ByteBuf bytes = take(length);
-    return binary ? BinaryValues.read(type, bytes) : Texts.parse(type, text(bytes), zone);
+    return length == -1 ? null : take(length);
   }
 }

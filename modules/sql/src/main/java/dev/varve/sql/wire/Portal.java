@@ -20,6 +20,9 @@ final class Portal implements AutoCloseable {
   /** A command runs only once. */
   boolean isObeyed;
 
+  /** Whether the client has been sent this portal's own columns. */
+  boolean isDescribed;
+
   private final List<@Nullable Object> arguments;
   private final List<@Nullable String> spelled;
   private Engine.@Nullable Context context;
@@ -93,6 +96,9 @@ final class Portal implements AutoCloseable {
   private Engine.Context open(Request request, Reads reads, Conversation outlet) {
     Engine.Context old = context;
     if (old == null) {
+      if (!isDescribed) {
+        statement.requireToldColumns();
+      }
       return run(reads.open(request));
     }
     Engine.Context now = reads.at(request, old.db().bookmark());

@@ -6,12 +6,14 @@ import dev.varve.sql.engine.SqlException;
 import dev.varve.sql.engine.SqlType;
 import dev.varve.sql.engine.Texts;
 import dev.varve.sql.wire.Script.Command;
+import io.netty.buffer.ByteBuf;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,9 @@ final class Protocol implements AutoCloseable {
 
   /** After an error in an extended query, all is passed over until the next Sync. */
   private boolean skipping;
+
+  /** The text that the message in hand is about, as far as that is known. */
+  private String inHand = "";
 
   Protocol(SqlServer server, Conversation conversation, Settings settings, Reads reads) {
     this.server = server;
@@ -95,9 +100,11 @@ final class Protocol implements AutoCloseable {
       return true;
     } catch (RuntimeException e) {
       out.problem("ERROR", conversation.refusal(e));
+      Script.choices(inHand).forEach(transaction::refuse);
       transaction.fail();
       return false;
     } finally {
+      inHand = "";
       working.add(-working.bytes());
     }
   }
@@ -105,15 +112,20 @@ final class Protocol implements AutoCloseable {
   private void simpleQuery(String text) {
     statements.remove(UNNAMED);
     portals.remove(UNNAMED);
+    inHand = text;
     for (Script.Part part : Script.split(text)) {
+      admit(part.sql(), part.command());
       conversation.check();
-      Statement statement = prepare(part, List.of());
+      Statement statement =
+          part.command() != null
+              ? new Statement(part.sql(), part.command(), null, List.of(), null)
+              : prepare(part.sql(), List.of(), reads::open, null, null);
       if (!statement.oids().isEmpty()) {
         throw new SqlException("42P02", "there is no parameter $1");
       }
       try (Portal portal = new Portal(statement, List.of(), List.of(), Message.Formats.TEXT)) {
         if (!statement.columns().isEmpty()) {
-          out.describe(statement.columns(), portal.formats);
+          describe(statement, portal.formats);
         }
         execute(portal, 0);
       }
@@ -139,7 +151,8 @@ final class Protocol implements AutoCloseable {
     if (name.equals(UNNAMED)) {
       statements.remove(name);
     }
-    List<Script.Part> parts = Script.split(message.string());
+    inHand = message.string();
+    List<Script.Part> parts = Script.split(inHand);
     if (parts.size() > 1) {
       throw new SqlException("42601", "cannot insert multiple commands into a prepared statement");
     }
@@ -147,21 +160,43 @@ final class Protocol implements AutoCloseable {
     for (int left = message.count(); left > 0; left--) {
       oids.add(message.integer());
     }
-    Statement statement = prepare(parts.getFirst(), oids);
+    Script.Part part = parts.getFirst();
+    admit(part.sql(), part.command());
+    Statement statement =
+        part.command() != null
+            ? new Statement(part.sql(), part.command(), null, List.of(), null)
+            : part.needsArguments()
+                ? new Statement(part.sql(), null, null, oids, new Statement.Told())
+                : prepare(part.sql(), oids, reads::peek, null, null);
     statements.add(name, statement, statement.weight());
     out.add('1');
   }
 
-  private Statement prepare(Script.Part part, List<Integer> declared) {
-    transaction.admit(part.command());
-    if (part.command() != null) {
-      return new Statement(part.sql(), part.command(), null, List.of());
+  private void admit(String sql, @Nullable Command command) {
+    inHand = sql;
+    transaction.admit(command);
+  }
+
+  /** Gives a statement that awaits arguments its columns: with none, those of the basis. */
+  private Statement settle(Statement statement, Engine.@Nullable Arguments arguments) {
+    if (!statement.awaitsArguments()) {
+      return statement;
     }
+    working.addToParse(statement.sql().length());
+    return prepare(statement.sql(), statement.oids(), reads::peek, arguments, statement.told());
+  }
+
+  private Statement prepare(
+      String sql,
+      List<Integer> declared,
+      Function<Request, Engine.Context> basis,
+      Engine.@Nullable Arguments arguments,
+      Statement.@Nullable Told told) {
     List<@Nullable SqlType> types = new ArrayList<>();
     declared.forEach(oid -> types.add(Message.type(oid)));
-    Request request = reads.begin(Map.of("sql", part.sql()));
+    Request request = reads.begin(Map.of("sql", sql));
     Engine.Prepared query =
-        logged(request, () -> Engine.SHARED.prepare(reads.open(request), part.sql(), types));
+        logged(request, () -> Engine.SHARED.prepare(basis.apply(request), sql, types, arguments));
     List<Integer> oids = new ArrayList<>();
     for (int i = 0; i < Math.max(types.size(), query.parameters().size()); i++) {
       if (i < types.size() && types.get(i) != null) {
@@ -170,15 +205,30 @@ final class Protocol implements AutoCloseable {
         oids.add((i < query.parameters().size() ? query.parameters().get(i) : SqlType.TEXT).oid());
       }
     }
-    return new Statement(part.sql(), null, query, oids);
+    return new Statement(sql, null, query, oids, told);
   }
 
   private void bind(Message message) {
     String name = message.string();
-    Statement statement = statements.get(message.string());
-    transaction.admit(statement.command());
+    Statement kept = statements.get(message.string());
+    admit(kept.sql(), kept.command());
     Message.Formats formats = message.formats();
     int count = message.count();
+    List<@Nullable ByteBuf> values = new ArrayList<>();
+    while (values.size() < count) {
+      values.add(message.value());
+    }
+    Engine.Arguments given =
+        (i, type, zone) -> {
+          ByteBuf bytes = i < count ? values.get(i) : null;
+          return bytes == null
+              ? null
+              : formats.of(count).isBinary(i)
+                  ? BinaryValues.read(type, bytes.slice())
+                  : Texts.parse(type, Message.text(bytes.slice()), zone);
+        };
+    Statement statement = settle(kept, given);
+    statement.requireToldParameters();
     if (count != statement.oids().size()) {
       throw Message.violation(
           "the statement takes " + statement.oids().size() + " parameters, not " + count);
@@ -188,7 +238,14 @@ final class Protocol implements AutoCloseable {
     int weight = statement.weight() + 2 * message.size();
     for (int i = 0; i < count; i++) {
       SqlType type = Objects.requireNonNull(Message.type(statement.oids().get(i)));
-      Object value = message.value(type, formats.of(count).isBinary(i), zone());
+      Object value = given.value(i, type, zone());
+      if (statement.oids().get(i) == Message.PADDED
+          && value instanceof String padded
+          && padded.endsWith(" ")) {
+        throw new SqlException(
+            "0A000",
+            "a parameter of the type char(n) that ends in a blank is not supported: trim it, or send it as text");
+      }
       String text = value == null ? null : Texts.format(type, value, ZoneOffset.UTC);
       arguments.add(value);
       spelled.add(text);
@@ -197,8 +254,12 @@ final class Protocol implements AutoCloseable {
       working.add(2 * length);
       weight += length;
     }
+    Message.Formats results = message.formats();
+    if (!results.suit(statement.columns().size())) {
+      statement.requireToldColumns();
+    }
     Portal portal =
-        new Portal(statement, arguments, spelled, message.formats().of(statement.columns().size()));
+        new Portal(statement, arguments, spelled, results.of(statement.columns().size()));
     if (name.equals(UNNAMED)) {
       portals.remove(name);
     }
@@ -207,9 +268,13 @@ final class Protocol implements AutoCloseable {
   }
 
   private void describe(boolean isPortal, String name) {
-    Statement statement = isPortal ? portals.get(name).statement : statements.get(name);
-    transaction.admit(statement.command());
-    if (!isPortal) {
+    Statement kept = isPortal ? portals.get(name).statement : statements.get(name);
+    admit(kept.sql(), kept.command());
+    Statement statement = settle(kept, null);
+    statement.tell(!isPortal);
+    if (isPortal) {
+      portals.get(name).isDescribed = true;
+    } else {
       out.add(
           't',
           body -> {
@@ -220,14 +285,24 @@ final class Protocol implements AutoCloseable {
     if (statement.columns().isEmpty()) {
       out.add('n');
     } else {
-      out.describe(
-          statement.columns(), isPortal ? portals.get(name).formats : Message.Formats.TEXT);
+      describe(statement, isPortal ? portals.get(name).formats : Message.Formats.TEXT);
     }
+  }
+
+  private void describe(Statement statement, Message.Formats formats) {
+    // A letter takes up to three bytes, and a buffer grows by doubling.
+    int bytes = 6 * statement.columns().stream().mapToInt(each -> each.name().length()).sum();
+    working.add(bytes);
+    out.describe(statement.columns(), formats);
+    if (out.size() >= Link.PART_BYTES) {
+      conversation.flush();
+    }
+    working.add(-bytes);
   }
 
   private void execute(Portal portal, int limit) {
     Command command = portal.statement.command();
-    transaction.admit(command);
+    admit(portal.statement.sql(), command);
     if (command != null) {
       reads.admit();
       obey(command, portal);

@@ -4,14 +4,18 @@ import dev.varve.api.Basis;
 import dev.varve.api.Bookmark;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
+import dev.varve.model.Ids;
 import dev.varve.model.VarveException;
+import dev.varve.model.text.Edn;
 import dev.varve.peer.FilteredConnection;
 import dev.varve.server.auth.Access;
 import dev.varve.server.auth.Authenticator;
 import dev.varve.server.auth.Caller;
+import dev.varve.server.route.Found;
 import dev.varve.server.route.Request;
 import dev.varve.server.route.Route;
 import dev.varve.sql.engine.Engine;
+import dev.varve.sql.engine.Lexer;
 import dev.varve.sql.engine.SqlException;
 import java.time.Duration;
 import java.time.Instant;
@@ -22,6 +26,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +47,11 @@ final class Reads {
           Setting.DB, "db",
           Setting.TIME_ZONE, "timeZone");
   private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
+  private static final int LONGEST_TUPLE = 1 << 16;
+
+  /** As over HTTP, the wait for the log of reads may pass the time limit by this much. */
+  private static final Duration LOG_GRACE = Duration.ofSeconds(1);
+
   private static final Route ROUTE =
       new Route(
           "SQL",
@@ -53,7 +64,7 @@ final class Reads {
   private final SqlServer server;
   private final Settings settings;
   private final Authenticator.Visitor gate;
-  private final String authorization;
+  private final Pass pass;
   private @Nullable Bookmark transaction;
 
   /** The last moment that settings named. It never changes, and finding a date asks a relay. */
@@ -62,11 +73,11 @@ final class Reads {
   private @Nullable Long lastT;
   private @Nullable Long beganNs;
 
-  Reads(SqlServer server, Settings settings, String authorization) {
+  Reads(SqlServer server, Settings settings, Pass pass) {
     this.server = server;
     this.settings = settings;
     this.gate = server.gate.visitor();
-    this.authorization = authorization;
+    this.pass = pass;
   }
 
   /** Returns a setting's text, or throws if a request could not have it in this field. */
@@ -99,13 +110,43 @@ final class Reads {
   static void noteShown(Request request, @Nullable Object[] row) {
     for (int i = 0; i < row.length && !request.found().hasMore(); i++) {
       request.found().add(row[i]);
+      if (row[i] instanceof String text && text.startsWith("[") && text.endsWith("]")) {
+        noteTuple(request.found(), text);
+      }
     }
+  }
+
+  /** A tuple is text to the engine, which may pass it through any function. */
+  private static void noteTuple(Found found, String text) {
+    if (text.length() > LONGEST_TUPLE) {
+      found.addMore();
+      return;
+    }
+    try {
+      found.add(Edn.parseAll(text, () -> {}));
+    } catch (VarveException _) {
+      // Then it is no tuple.
+    }
+  }
+
+  /** Notes the texts that a statement does not spell plainly, for the log of reads. */
+  static Request noteAsked(Request request) {
+    if (request.optional("sql") instanceof String sql
+        && (sql.contains("''") || sql.contains("\\"))) {
+      for (Lexer.Token token : Lexer.soundTokens(sql)) {
+        if (token.kind() == Lexer.Kind.STRING
+            && token.end() - token.start() > token.text().length() + 2) {
+          request.escaped().add(token.text());
+        }
+      }
+    }
+    return request;
   }
 
   /** Returns the caller, or throws if the token is no longer accepted. */
   Caller admit() {
     gate.renewal().join();
-    return gate.admit(authorization, Access.READ);
+    return pass.admit(gate);
   }
 
   /** Begins a step, from what the log is to say of its statement. */
@@ -117,7 +158,7 @@ final class Reads {
       }
     });
     beganNs = beganNs == null ? System.nanoTime() : beganNs;
-    return new Request(ROUTE, fields, admit(), beganNs, null);
+    return noteAsked(new Request(ROUTE, fields, admit(), beganNs, null));
   }
 
   /** As in PostgreSQL, the steps up to an execution or a Sync share one time limit. */
@@ -125,13 +166,26 @@ final class Reads {
     beganNs = null;
   }
 
-  /** Returns the transaction's basis under the newest rights. The first to ask chooses it. */
+  /** Returns the transaction's basis under the newest rights. The first query to run chooses it. */
   Engine.Context open(Request request) {
+    Engine.Context context = peek(request);
+    transaction = context.db().bookmark();
+    return context;
+  }
+
+  /** Returns the basis that a query would have now, and leaves the choice open. */
+  Engine.Context peek(Request request) {
+    settings.requireBasis();
     List<String> asked = settings.ofBasis();
     Engine.Context context = at(request, transaction != null ? transaction : past.get(asked));
-    transaction = context.db().bookmark();
     if (request.optional("asOf") != null) {
-      past = Map.of(asked, transaction);
+      long least = Ids.number(Long.parseLong(settings.get(Setting.AT_LEAST)));
+      if (context.db().t() < least) {
+        throw VarveException.invalid(
+            "varve.as_of gives t = %d, which is before varve.at_least = %d: RESET one of them"
+                .formatted(context.db().t(), least));
+      }
+      past = Map.of(asked, context.db().bookmark());
     }
     return context;
   }
@@ -166,13 +220,16 @@ final class Reads {
   }
 
   private static Duration timeLeft(Settings settings, Request request) {
-    Duration left =
-        Setting.timeout(settings.get(Setting.STATEMENT_TIMEOUT))
-            .minus(request.elapsedMicros(), ChronoUnit.MICROS);
+    Duration left = untilLimit(settings, request);
     if (!left.isPositive()) {
       throw SqlException.timeout();
     }
     return left;
+  }
+
+  private static Duration untilLimit(Settings settings, Request request) {
+    return Setting.timeout(settings.get(Setting.STATEMENT_TIMEOUT))
+        .minus(request.elapsedMicros(), ChronoUnit.MICROS);
   }
 
   String show(String name) {
@@ -211,11 +268,18 @@ final class Reads {
   }
 
   private void log(Request request, String outcome, Object value) {
+    if (request.isHeldBack()) {
+      // The log has not taken its answer in time, and a second row would only queue behind that.
+      throw SqlException.timeout();
+    }
     server.log.log(ROUTE, request, outcome, value);
+    long waitNs = Math.max(0, untilLimit(settings, request).toNanos()) + LOG_GRACE.toNanos();
     try {
-      request.mayReply().join();
+      request.mayReply().copy().orTimeout(waitNs, TimeUnit.NANOSECONDS).join();
     } catch (RuntimeException e) {
-      throw VarveException.from(e);
+      throw e.getCause() instanceof TimeoutException
+          ? SqlException.timeout()
+          : VarveException.from(e);
     }
   }
 }

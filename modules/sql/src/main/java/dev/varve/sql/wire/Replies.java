@@ -22,7 +22,7 @@ final class Replies {
   private static final int MAX_ROW_BYTES = 16 << 20;
 
   /** JDBC prepares such a statement anew, if the error names the routine that PostgreSQL's does. */
-  private static final String STALE_STATEMENT = "cached plan must not change result type";
+  private static final String STALE_STATEMENT = String.valueOf(SqlException.stale().getMessage());
 
   private ByteBuf bytes = Unpooled.buffer();
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts text into statements, and reads those that are {@link Command}s. */
@@ -29,8 +30,19 @@ final class Script {
     static final Command EMPTY = new Command(List.of(), true, (_, _) -> "");
   }
 
-  /** A statement's command is null if it is for the engine. */
-  record Part(String sql, @Nullable Command command) {}
+  /**
+   * A statement's command is null if it is for the engine.
+   *
+   * @param needsArguments whether its tables' columns may depend on its parameters' values
+   */
+  record Part(String sql, @Nullable Command command, boolean needsArguments) {}
+
+  /** An attempt to change a setting that chooses the basis. */
+  record Choice(Setting setting, boolean isLocal) {}
+
+  /** Such a name was meant to choose a basis, even if no setting has it. */
+  private static final Pattern OF_BASIS =
+      Pattern.compile("(?i)varve\\b.*|(.*[._])?(as_?of|at_?least)");
 
   private final Tokens in;
 
@@ -49,13 +61,41 @@ final class Script {
           // Comments stay, for the log of reads.
           int start = first == 0 ? 0 : all.get(first - 1).end();
           int end = i == all.size() ? text.length() : all.get(i).start();
-          Command command = new Script(all.subList(first, i)).whole();
-          parts.add(new Part(text.substring(start, end).strip(), command));
+          List<Token> own = all.subList(first, i);
+          boolean needsArguments =
+              own.stream().anyMatch(each -> each.kind() == Kind.PARAMETER)
+                  && own.stream().anyMatch(each -> each.text().equals("system_time"));
+          parts.add(
+              new Part(
+                  text.substring(start, end).strip(), new Script(own).whole(), needsArguments));
         }
         first = i + 1;
       }
     }
-    return parts.isEmpty() ? List.of(new Part("", Command.EMPTY)) : parts;
+    return parts.isEmpty() ? List.of(new Part("", Command.EMPTY, false)) : parts;
+  }
+
+  /** Returns the attempts to choose a basis in a text that was refused, and so may be malformed. */
+  static List<Choice> choices(String text) {
+    List<Token> all = Lexer.soundTokens(text);
+    List<Choice> choices = new ArrayList<>();
+    for (int i = 0; i < all.size(); i++) {
+      Tokens in = new Tokens(all.subList(i, all.size()));
+      boolean isFirst = i == 0 || all.get(i - 1).text().equals(";");
+      if ((isFirst && in.takes("set")) || in.takes("set_config", "(")) {
+        boolean isLocal = !in.takes("session") && in.takes("local");
+        String name = in.peek(0).text() + (in.word(1).equals(".") ? "." + in.peek(2).text() : "");
+        if (OF_BASIS.matcher(name).matches()) {
+          Setting setting =
+              Setting.OF_BASIS.stream()
+                  .filter(each -> each.label.equalsIgnoreCase(name))
+                  .findAny()
+                  .orElse(Setting.AS_OF);
+          choices.add(new Choice(setting, isLocal));
+        }
+      }
+    }
+    return choices.stream().distinct().toList();
   }
 
   private @Nullable Command whole() {
@@ -103,7 +143,7 @@ final class Script {
       case "show" -> {
         String name = take("all") ? null : name();
         yield new Command(
-            name == null ? List.of("name", "setting") : List.of(name),
+            name == null ? List.of("name", "setting") : List.of(Setting.labelOf(name)),
             false,
             (on, portal) -> on.show(name, portal));
       }

@@ -10,6 +10,7 @@ import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
@@ -24,7 +25,7 @@ enum Setting {
   STATEMENT_TIMEOUT("statement_timeout", "60000ms", Setting::timeoutText),
   APPLICATION_NAME("application_name", "", value -> value.replaceAll("[^ -~]", "?")),
   // SQL_ASCII, which psql asks for in the C locale, means that bytes are not converted.
-  CLIENT_ENCODING("client_encoding", "UTF8", "utf-?8|unicode|sql_ascii"),
+  CLIENT_ENCODING("client_encoding", "UTF8", "'?(utf-?8|unicode|sql_ascii)'?"),
   DATE_STYLE("DateStyle", "ISO, MDY", "iso(, ?mdy)?"),
   INTERVAL_STYLE("IntervalStyle", "postgres", ""),
   EXTRA_FLOAT_DIGITS("extra_float_digits", "1", "[123]"),
@@ -92,10 +93,17 @@ enum Setting {
         });
   }
 
+  private static Optional<Setting> find(String name) {
+    return Arrays.stream(values()).filter(each -> each.label.equalsIgnoreCase(name)).findFirst();
+  }
+
+  /** Returns a name with the capitals that it is shown with. */
+  static String labelOf(String name) {
+    return find(name).map(setting -> setting.label).orElse(name);
+  }
+
   static Setting named(String name) {
-    return Arrays.stream(values())
-        .filter(setting -> setting.label.equalsIgnoreCase(name))
-        .findFirst()
+    return find(name)
         .orElseThrow(() ->
             new SqlException(
                 "42704", Coercion.describe(name) + " cannot be set or shown: see SHOW ALL"));

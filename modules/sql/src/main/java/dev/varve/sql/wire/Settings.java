@@ -15,6 +15,21 @@ import org.jspecify.annotations.Nullable;
 final class Settings {
   static final String DATABASE = "varve";
 
+  /** What a setting that chooses the basis is after a SET of it was refused. */
+  private static final String REFUSED = "refused";
+
+  /** A transaction's changes at one time. Only the second map has those of SET LOCAL. */
+  record Changes(Map<Setting, String> lasting, Map<Setting, String> all) {
+    Changes with(Setting setting, String value, boolean isLocal) {
+      return new Changes(
+          isLocal ? lasting : put(lasting, setting, value), put(all, setting, value));
+    }
+
+    Changes withRefused(Setting setting, boolean isLocal) {
+      return with(setting, REFUSED, isLocal);
+    }
+  }
+
   /** In the options, a backslash makes the next character part of the word. */
   private static final Pattern OPTION =
       Pattern.compile("\\G\\s*+(?:-c\\s*+|--)([\\w.-]++)=((?:[^\\s\\\\]++|\\\\.)*+)\\s*+");
@@ -22,11 +37,9 @@ final class Settings {
   private final Map<Setting, String> initial = new EnumMap<>(Setting.class);
   private final Map<Setting, String> reported = new EnumMap<>(Setting.class);
 
-  // Each has every setting, and is replaced but never changed. Only the last has those of SET
-  // LOCAL.
+  // Each map has every setting, and is replaced but never changed.
   private Map<Setting, String> committed = initial;
-  private Map<Setting, String> uncommitted = initial;
-  private Map<Setting, String> current = initial;
+  private Changes changes = new Changes(initial, initial);
 
   /** Takes the parameters of a connection's first message. The token alone says who calls. */
   Settings(Map<String, String> parameters) {
@@ -57,12 +70,12 @@ final class Settings {
   }
 
   String get(Setting setting) {
-    return Objects.requireNonNull(current.get(setting));
+    return Objects.requireNonNull(now().get(setting));
   }
 
   /** Returns the settings as they are now, whatever is set later. */
   Map<Setting, String> now() {
-    return current;
+    return changes.all;
   }
 
   /**
@@ -74,28 +87,44 @@ final class Settings {
 
   /** Takes a {@link #checked} value. */
   void set(Setting setting, String value, boolean isLocal) {
-    current = new EnumMap<>(current);
-    current.put(setting, value);
-    if (!isLocal) {
-      uncommitted = new EnumMap<>(uncommitted);
-      uncommitted.put(setting, value);
-    }
+    changes = changes.with(setting, value, isLocal);
   }
 
-  /** Returns what puts back the transaction's changes as they are now. */
-  Runnable save() {
-    Map<Setting, String> lasting = uncommitted;
-    Map<Setting, String> all = current;
-    return () -> {
-      uncommitted = lasting;
-      current = all;
-    };
+  /** Leaves a setting with no value until it is set again. No rollback undoes that. */
+  void refuse(Setting setting, boolean isLocal) {
+    changes = changes.withRefused(setting, isLocal);
+    committed = isLocal ? committed : put(committed, setting, REFUSED);
+  }
+
+  private static Map<Setting, String> put(Map<Setting, String> old, Setting setting, String value) {
+    Map<Setting, String> next = new EnumMap<>(old);
+    next.put(setting, value);
+    return next;
+  }
+
+  Changes save() {
+    return changes;
+  }
+
+  void restore(Changes saved) {
+    changes = saved;
   }
 
   void endTransaction(boolean commit) {
-    committed = commit ? uncommitted : committed;
-    uncommitted = committed;
-    current = committed;
+    committed = commit ? changes.lasting : committed;
+    changes = new Changes(committed, committed);
+  }
+
+  /** Throws if the client has asked for a basis in vain, since any other would be the wrong one. */
+  void requireBasis() {
+    for (Setting setting : Setting.OF_BASIS) {
+      if (get(setting).equals(REFUSED)) {
+        throw new SqlException(
+            "22023",
+            "invalid: a SET of the basis was refused, so no query runs until you SET or RESET "
+                + setting.label);
+      }
+    }
   }
 
   /** Returns those that choose a basis. */

@@ -18,7 +18,7 @@ final class Transaction {
     FAILED
   }
 
-  private record Savepoint(String name, Runnable restore) {}
+  private record Savepoint(String name, Settings.Changes settings) {}
 
   private static final int MAX_SAVEPOINTS = 100;
   private static final int MAX_NAME_LENGTH = 63;
@@ -97,7 +97,7 @@ final class Transaction {
   String rollBackTo(String name) {
     savepoints.subList(placeOf(name) + 1, savepoints.size()).clear();
     List<String> chosenBy = settings.ofBasis();
-    savepoints.getLast().restore().run();
+    settings.restore(savepoints.getLast().settings());
     if (!settings.ofBasis().equals(chosenBy)) {
       reads.forgetBasis();
       closePortals.run();
@@ -142,6 +142,14 @@ final class Transaction {
       reads.forgetBasis();
     }
     settings.set(setting, value, local);
+  }
+
+  /** A refusal lasts as long as the choice would have, and no savepoint goes back before it. */
+  void refuse(Script.Choice choice) {
+    boolean isLocal = choice.isLocal() && isExplicit();
+    settings.refuse(choice.setting(), isLocal);
+    savepoints.replaceAll(
+        each -> new Savepoint(each.name(), each.settings().withRefused(choice.setting(), isLocal)));
   }
 
   void resetAll() {

@@ -73,7 +73,7 @@ class RefusalsTest {
         "SELECT to_char(now(), 'Month')",
         "SELECT to_date('2024-01-02', 'YYYY-DD-MM')",
         "SELECT to_timestamp('2024-01-02 03:04:05.6-04', 'YYYY-MM-DD HH24:MI:SS.US')",
-        "SELECT last_value(_id) OVER (ORDER BY doc) FROM db",
+        "SELECT interval '1 hour 2' day",
         "SELECT DISTINCT now() - now()");
     refuses("22023", "SELECT now() AT TIME ZONE 'EST'", "SELECT now() AT TIME ZONE '+05'");
   }
@@ -109,9 +109,7 @@ class RefusalsTest {
         "SELECT 1 IN (1" + ", 1".repeat(60_000) + ")");
     refuses("53200", "SELECT " + "nullif(".repeat(40) + 1 + ", 2)".repeat(40));
     refuses("54000", "SELECT repeat('ab', 2000000000)", "SELECT lpad('', 2000000000, 'x')");
-    String sliding = "SELECT sum(g) OVER (ORDER BY g ROWS 20000 PRECEDING)";
-    refuses("54000", sliding + " FROM generate_series(1, 10001) g");
-    refuses("22003", "SELECT 1e9999 * 1e9999");
+    refuses("22003", "SELECT 1e9999 * 1e9999", "SELECT right('abc', -2147483648)");
     assertThat(ask("SELECT 1" + " + 1".repeat(150))).containsExactly("151");
     assertThat(ask("SELECT 7 IN (1" + ", 2".repeat(5000) + ")")).containsExactly("f");
   }
@@ -127,6 +125,7 @@ class RefusalsTest {
         "SELECT count(DISTINCT g)" + MANY,
         "SELECT string_agg('x', '')" + MANY,
         "SELECT count(*) OVER ()" + MANY + " LIMIT 1",
+        "SELECT sum(CASE g WHEN 1 THEN 1e9999 + 1e-9999 ELSE 1 END) OVER (ORDER BY g) > 0 FROM generate_series(1, 2000) g",
         "SELECT 1 FROM db WHERE -_id - 1 IN (SELECT g" + MANY + ")",
         "SELECT count(*) FROM (SELECT 1" + MANY + ") d",
         "SELECT 1 INTERSECT SELECT g FROM generate_series(1, 60000) g",
@@ -158,6 +157,13 @@ class RefusalsTest {
     assertThat(ask("SELECT DISTINCT g / 2" + MANY + " LIMIT 2")).containsExactly("0", "1");
     assertThat(ask("SELECT EXISTS (SELECT g" + MANY + ")")).containsExactly("t");
     assertThat(ask("SELECT g" + MANY + " LIMIT 2")).containsExactly("1", "2");
+  }
+
+  @Test
+  void aSlidingFrameCostsTheSameHoweverWideItIs() {
+    String sums = "SELECT sum(g / 2::float8) OVER (ORDER BY g ROWS 9999 PRECEDING) s";
+    assertThat(ask("SELECT max(s) FROM (" + sums + " FROM generate_series(1, 12000) g) t"))
+        .containsExactly("35002500");
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Timestamp;
+import java.sql.Types;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
@@ -82,6 +83,7 @@ class ProtocolTest {
       String past = "T [10.50] SELECT 1";
       String now = "T [99.00] SELECT 1";
       assertThat(client.query("SET LOCAL varve.as_of = 2")).isEqualTo("E25P01 ZI");
+      client.query("RESET varve.as_of");
       assertThat(client.query("BEGIN; SET LOCAL varve.as_of TO '2';" + RESERVE))
           .isEqualTo("BEGIN SET " + past + " ZT");
       assertThat(client.query("COMMIT;" + RESERVE)).isEqualTo("COMMIT " + now + " ZI");
@@ -242,6 +244,39 @@ class ProtocolTest {
       query.setDate(1, Date.valueOf("2024-03-01"));
       query.setTimestamp(2, Timestamp.valueOf("2024-03-01 10:00:00"));
       assertThat(TestPort.text(query.executeQuery())).isEqualTo("t|t");
+    }
+  }
+
+  @Test
+  void aPaddedParameterIsRefused() throws SQLException {
+    try (Connection abe = port.connect("abe");
+        PreparedStatement query = abe.prepareStatement(RESERVE.replace("'C-1'", "?"))) {
+      query.setObject(1, "C-1", Types.CHAR);
+      assertThat(TestPort.text(query.executeQuery())).isEqualTo("99.00");
+      query.setObject(1, "C-1  ", Types.CHAR);
+      assertThat(refusal(query::executeQuery)).isEqualTo("0A000");
+    }
+  }
+
+  @Test
+  void settingsAreSpelledAsInPostgres() throws SQLException {
+    try (Connection abe = port.connect("abe");
+        Statement show = abe.createStatement()) {
+      run(abe, "SET client_encoding = '''utf-8'''");
+      assertThat(show.executeQuery("SHOW timezone").getMetaData().getColumnLabel(1))
+          .isEqualTo("TimeZone");
+    }
+  }
+
+  @Test
+  void namesAndColumnsCountTowardsTheLimits() throws IOException {
+    String stars = "SELECT *" + ",*".repeat(1600) + " FROM (SELECT 1 AS %s) t";
+    try (RawClient client = raw()) {
+      assertThat(client.query(stars.formatted("a".repeat(1000)))).isEqualTo("E54000 ZI");
+      for (int i = 0; i < 100; i++) {
+        client.send('P', "s" + i, stars.formatted("a"), NONE);
+      }
+      assertThat(client.send('S').replies()).endsWith("1 E54000 ZI");
     }
   }
 

@@ -64,6 +64,10 @@ final class RawClient implements AutoCloseable {
 
   /** Reads up to ReadyForQuery or the end, and leaves out what signing in brings. */
   String replies() throws IOException {
+    return repliesUpTo('Z');
+  }
+
+  String repliesUpTo(char last) throws IOException {
     StringJoiner seen = new StringJoiner(" ");
     for (int kind = in.read(); kind >= 0; kind = in.read()) {
       String body = new String(in.readNBytes(in.readInt() - 4), StandardCharsets.ISO_8859_1);
@@ -76,6 +80,9 @@ final class RawClient implements AutoCloseable {
         case 'C' -> seen.add(body.substring(0, body.length() - 1));
         case 'E', 'N' -> seen.add((char) kind + body.split("\0", -1)[2].substring(1));
         default -> seen.add(Character.toString(kind));
+      }
+      if (kind == last) {
+        return seen.toString();
       }
     }
     return seen.add("closed").toString();

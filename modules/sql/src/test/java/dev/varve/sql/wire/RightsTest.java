@@ -118,6 +118,31 @@ class RightsTest {
     }
   }
 
+  @Test
+  void aPortalEndsOnceItsTokenStandsForOtherGroups() throws IOException {
+    try (RawClient abe = afterOneRow("abe", NUMBERS)) {
+      port.addToken("abe", "nobody");
+      assertThat(abe.send('E', "p", 0).send('H').repliesUpTo('C')).isEqualTo("E28P01 closed");
+    }
+  }
+
+  @Test
+  void theLogHasEscapedTextsAndATuplesParts() throws Exception {
+    port.varve.transact(
+        """
+        [{:db/ident :claim/place :db/valueType :db.type/tuple :db/cardinality :db.cardinality/one
+          :db/tupleTypes [:db.type/string :db.type/long]}]
+        """);
+    port.set("C-1", ":claim/place [\"Elm Street\" 4242]");
+    try (Connection abe = port.connect("abe")) {
+      run(abe, "SELECT max(place) FROM claim WHERE number NOT IN ('O''Brien', E'D\\'Arcy')");
+      assertThat(port.logged().getLast()).contains("O'Brien", "D'Arcy");
+      assertThat(found(port.logged().getLast()))
+          .containsAll(Found.hashesOf("Elm Street"))
+          .containsAnyElementsOf(Found.hashesOf(4242L));
+    }
+  }
+
   private static List<Integer> found(String row) {
     return Found.decode(row.replaceFirst(".*\"found\":\"([^\"]*).*", "$1")).boxed().toList();
   }

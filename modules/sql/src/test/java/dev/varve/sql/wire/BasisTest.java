@@ -1,0 +1,124 @@
+package dev.varve.sql.wire;
+
+import static dev.varve.sql.wire.TestPort.refusal;
+import static dev.varve.sql.wire.TestPort.run;
+import static dev.varve.sql.wire.TestPort.text;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A query is answered at the moment that its client asked for, or not at all. */
+class BasisTest {
+  private static final String RESERVE = "SELECT reserve FROM claim WHERE number = 'C-1'";
+  private static final String REFUSED = "E22023 ZI";
+  private static final short NONE = 0;
+  private static final List<String> BAD_SETS =
+      List.of(
+          "SET varve.as_of = '2024-03-31'",
+          "SET varve.as_of = ''",
+          "SET varve.as_of = 2024-03-31",
+          "/* the quarter */ SET varve.as_of = 2024-03-31T23:59:59Z",
+          "SET varve.as_of = :quarter",
+          "SET varve.as_of = $1",
+          "SET SESSION \"varve.as_of\" TO soon",
+          "SET LOCAL varve.as_of = 2",
+          "SET varve.asof = 2",
+          "SET as_of = 2",
+          "SET varve.at_least = -1",
+          "SET varve.db = 'other'",
+          "SELECT set_config('varve.as_of', '2', false)");
+
+  @AutoClose private final TestPort port;
+  @AutoClose private final RawClient client;
+
+  BasisTest(@TempDir Path dir) throws IOException {
+    port = new TestPort(dir);
+    client = RawClient.signedIn(port.server.port(), "abe");
+  }
+
+  @Test
+  void noQueryRunsAfterARefusedChoice() throws IOException {
+    for (String set : BAD_SETS) {
+      assertThat(client.query(set)).as(set).startsWith("E");
+      assertThat(client.query(RESERVE)).as(set).isEqualTo(REFUSED);
+      assertThat(client.query("RESET ALL;" + RESERVE)).contains("[99.00]");
+      assertThat(client.bind("", set).send('E', "", 0).send('S').replies()).contains("E");
+      assertThat(client.query("BEGIN; ROLLBACK;" + RESERVE)).as(set).endsWith(REFUSED);
+      client.query("DISCARD ALL");
+    }
+    client.query("-- SET varve.as_of = 2\nSELECT nothing");
+    client.query("SET TIME ZONE 'nowhere'");
+    assertThat(client.query(RESERVE)).contains("[99.00]");
+  }
+
+  @Test
+  void onlyAChoiceThatLastsEndsTheRefusal() throws IOException {
+    client.query(BAD_SETS.getFirst());
+    assertThat(client.query("SET varve.at_least = 1;" + RESERVE)).endsWith(REFUSED);
+    assertThat(client.query("BEGIN; SET LOCAL varve.as_of = 2;" + RESERVE)).contains("[10.50]");
+    assertThat(client.query("COMMIT;" + RESERVE)).endsWith(REFUSED);
+    assertThat(client.query("BEGIN; SET varve.as_of = 2; ROLLBACK;" + RESERVE)).endsWith(REFUSED);
+    client.query("SET varve.as_of = 2");
+    assertThat(client.query(RESERVE)).contains("[10.50]");
+  }
+
+  @Test
+  void aRefusedLocalChoiceLastsAsLongAsItsTransaction() throws IOException {
+    assertThat(client.query("BEGIN; SAVEPOINT a; SET LOCAL varve.as_of = ''")).endsWith("ZE");
+    assertThat(client.query("ROLLBACK TO a;" + RESERVE)).isEqualTo("ROLLBACK E22023 ZE");
+    assertThat(client.query("ROLLBACK;" + RESERVE)).contains("[99.00]");
+  }
+
+  @Test
+  void aBasisBeforeTheLeastIsRefused() throws IOException {
+    client.query("SET varve.as_of = 2; SET varve.at_least = 2");
+    assertThat(client.query(RESERVE)).contains("[10.50]");
+    client.query("SET varve.at_least = 3");
+    assertThat(client.query(RESERVE)).isEqualTo(REFUSED);
+    assertThat(client.query("RESET varve.as_of;" + RESERVE)).contains("[99.00]");
+  }
+
+  @Test
+  void toPrepareChoosesNoBasis() throws Exception {
+    client.send('P', "s", RESERVE, NONE).send('H');
+    assertThat(client.repliesUpTo('1')).isEqualTo("1");
+    port.set("C-1", ":claim/reserve 7.00M");
+    client.send('B', "", "s", NONE, NONE, NONE).send('E', "", 0);
+    assertThat(client.send('S').replies()).isEqualTo("2 [7.00] SELECT 1 ZI");
+
+    client.query("BEGIN");
+    client.send('P', "t", RESERVE, NONE).send('S').replies();
+    assertThat(client.query("SET LOCAL varve.as_of = 2;" + RESERVE)).contains("[10.50]");
+  }
+
+  @Test
+  void aTableAsOfAParameterHasTheColumnsThatItHadThen() throws Exception {
+    long added =
+        port.varve
+            .transact(
+                "[{:db/ident :claim/age :db/valueType :db.type/long :db/cardinality :db.cardinality/one}]")
+            .t();
+    port.varve.transact("[{:db/id :claim/region :db/ident :claim/area}]");
+    String from = " FROM claim FOR SYSTEM_TIME AS OF ? WHERE number = ?";
+    try (Connection abe = port.connect("abe", "prepareThreshold", "2");
+        PreparedStatement all = abe.prepareStatement("SELECT *" + from);
+        PreparedStatement renamed = abe.prepareStatement("SELECT region" + from)) {
+      all.setString(2, "C-1");
+      for (long t : new long[] {port.past, port.past, port.past, added, added, port.past}) {
+        all.setLong(1, t);
+        assertThat(text(all.executeQuery())).endsWith(t == added ? "|99.00|null" : "|north|10.50");
+      }
+      renamed.setLong(1, port.past);
+      renamed.setString(2, "C-1");
+      assertThat(text(renamed.executeQuery())).isEqualTo("north");
+      assertThat(refusal(() -> run(abe, "SELECT region FROM claim"))).isEqualTo("42703");
+    }
+  }
+}
