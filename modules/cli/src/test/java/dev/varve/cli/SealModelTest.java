@@ -114,6 +114,8 @@ class SealModelTest {
       moves.add("crash");
       postgres.kill();
       postgres.start();
+      // Recovery may delete log that the standby has yet to get.
+      postgres.addStandby();
     } else if (draw < 99) {
       moves.add("fail over");
       postgres.failOver();
@@ -240,6 +242,7 @@ class SealModelTest {
       postgres.dump(dir.resolve("keys.dump"));
     } else {
       postgres.backUp();
+      postgres.addStandby();
     }
     storeBackup = model.store.copy();
   }

@@ -74,7 +74,7 @@ final class ServerFiles {
     }
     List<String> kept;
     do {
-      sql.run("CHECKPOINT");
+      checkpoint(sql);
       kept = sql.texts("SELECT name " + LOG + " WHERE number <= ? ORDER BY 1", last);
     } while (!kept.isEmpty() && patience.waits(sql));
     if (!kept.isEmpty()) {
@@ -87,7 +87,7 @@ final class ServerFiles {
   /** A role that was set up for 0.7.0 cannot look, so it must have no cause to doubt. */
   private static void clearUnseen(Sql sql) throws SQLException {
     sql.run("SELECT pg_switch_wal()");
-    sql.run("CHECKPOINT");
+    checkpoint(sql);
     if (exists(sql, IN_DOUBT)) {
       throw new SQLException(
           "a crash or a setting may have left keys in its files. So that a sweep can look, run as its superuser: GRANT EXECUTE ON FUNCTION %s TO %s"
@@ -95,6 +95,12 @@ final class ServerFiles {
                   String.join(", ", LISTERS),
                   sql.texts("SELECT quote_ident(current_user)").getFirst()));
     }
+  }
+
+  /** It deletes log that a standby without a slot may lack, so a commit waits for that first. */
+  private static void checkpoint(Sql sql) throws SQLException {
+    sql.transact(tx -> tx.texts("UPDATE varve_seal.store SET doubts = doubts"));
+    sql.run("CHECKPOINT");
   }
 
   /** It tells somebody to delete files, so it must not name one that is still being made. */
