@@ -1,6 +1,4 @@
-# C365: a SQL statement outlasts its limit while the log of reads hangs
-
-**Open,** with no test of its own.
+# C365: a SQL statement outlasted its limit while the log of reads hung
 
 ## Found by
 
@@ -8,12 +6,20 @@ Run 83003 of [the record](../record-a261f86a.md#faults-of-the-product), which ha
 
 ## How it showed
 
-A statement with a `statement_timeout` of 20 ms was `unavailable` after 2.0 s. Nothing was answered without its row in the log.
+A statement with a `statement_timeout` of 20 ms was `unavailable` after 2.0 s.
 
 ## Cause
 
-`Reads.log` waits for the row with no deadline, so only the log's own 4 s bound it. Reads over HTTP give that wait their own limit and one second more.
+`Reads.log` waited for the row with no deadline.
 
-## Next
+## Fix
 
-Have both ports wait in one place, by HTTP's rule.
+It waits for what is left of the limit and one second more, as HTTP does, and then fails with 57014, which quotes no value.
+
+## Cost
+
+That error may be sent before its row is on the disk.
+
+## Tests
+
+`RightsTest`.

@@ -106,8 +106,11 @@ public final class FilteredConnection implements Connection {
 
   /** A scan that is read in batches, by one thread at a time, until one fails. */
   public interface Batches {
-    /** Walks about so many bytes of datoms, adds those that show, and tells if more may follow. */
-    boolean read(long bytes, List<Datom> batch);
+    /**
+     * Walks about so many bytes of datoms, and adds those that show. Returns the bytes walked,
+     * which are fewer only at the end.
+     */
+    long read(long bytes, List<Datom> batch);
   }
 
   /**

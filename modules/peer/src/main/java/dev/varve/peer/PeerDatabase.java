@@ -729,17 +729,18 @@ final class PeerDatabase implements Database {
     return (bytes, batch) ->
         time.read(() -> {
           Rights rights = view.rights();
-          for (long left = bytes; left > 0; ) {
+          long walked = 0;
+          while (walked < bytes) {
             Datom datom = Datoms.poll(datoms);
             if (datom == null) {
-              return false;
+              break;
             }
-            left -= HeapSize.ofDatom(datom);
+            walked += HeapSize.ofDatom(datom);
             if (datom.t() > sinceT && (rights == null || rights.shows(datom))) {
               batch.add(datom);
             }
           }
-          return true;
+          return walked;
         });
   }
 

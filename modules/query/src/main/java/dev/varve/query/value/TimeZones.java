@@ -40,8 +40,11 @@ public final class TimeZones {
 
   /** Returns the rules of a basis, or with no database the first. */
   public static TimeZones of(@Nullable Db db) {
-    return VERSIONS.computeIfAbsent(
-        TimeZoneVersions.of(db == null ? Schema.BUILT_IN : db.schema()), TimeZones::new);
+    return ofSchema(db == null ? Schema.BUILT_IN : db.schema());
+  }
+
+  public static TimeZones ofSchema(Schema schema) {
+    return VERSIONS.computeIfAbsent(TimeZoneVersions.of(schema), TimeZones::new);
   }
 
   public DateTimeZone zone(String name) {

@@ -3,6 +3,7 @@ package dev.varve.server.http;
 import dev.varve.model.Coercion;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.HeapPool;
 import dev.varve.runtime.Unit;
 import dev.varve.server.auth.Access;
 import dev.varve.server.auth.Caller;
@@ -39,7 +40,7 @@ final class Call {
   private final Format bodyFormat;
   private final @Nullable Caller client;
   private final @Nullable String traceparent;
-  private final BodyBudget budget;
+  private final HeapPool budget;
   private final int maxBodyBytes;
   private byte[] body = new byte[0];
   private int bodyBytes;
@@ -55,7 +56,7 @@ final class Call {
       boolean takesChunks,
       @Nullable Caller client,
       @Nullable String traceparent,
-      BodyBudget budget,
+      HeapPool budget,
       int maxBodyBytes) {
     this.route = route;
     this.uri = uri;

@@ -2,6 +2,8 @@ package dev.varve.server.http;
 
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.HeapBudget;
+import dev.varve.runtime.HeapPool;
 import dev.varve.runtime.Metrics;
 import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.server.format.ReplyBuffer;
@@ -42,7 +44,7 @@ public final class Calls {
   }
 
   public final ServerConfig config;
-  final BodyBudget bodyBudget;
+  final HeapPool bodyBudget;
   private final Semaphore replyBudget;
   private final Semaphore streams;
   private final Map<Route.Kind, Share> shares = new EnumMap<>(Route.Kind.class);
@@ -57,7 +59,7 @@ public final class Calls {
 
   public Calls(ServerConfig config, Metrics metrics) {
     this.config = config;
-    this.bodyBudget = new BodyBudget(config.bodyBudgetBytes());
+    this.bodyBudget = new HeapPool(HeapBudget.PROCESS, config.bodyBudgetBytes());
     this.replyBudget = new Semaphore(config.replyBudgetBytes());
     this.streams = new Semaphore(config.maxStreams());
     for (Route.Kind kind : Route.Kind.values()) {

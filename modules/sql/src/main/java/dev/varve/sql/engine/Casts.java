@@ -163,13 +163,13 @@ final class Casts {
     LocalDateTime local =
         switch (a.get(0, Object.class)) {
           case LocalDate day -> day.atStartOfDay();
-          case Instant instant -> LocalDateTime.ofInstant(instant, a.zone());
+          case Instant instant -> a.zone().local(instant);
           case Object other -> (LocalDateTime) other;
         };
     return switch (to) {
       case DATE -> local.toLocalDate();
       case TIMESTAMP -> local;
-      default -> Times.instant(local, a.zone());
+      default -> a.zone().instant(local);
     };
   }
 }

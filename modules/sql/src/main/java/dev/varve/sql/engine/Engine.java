@@ -1,11 +1,14 @@
 package dev.varve.sql.engine;
 
 import dev.varve.api.Database;
+import dev.varve.query.value.TimeZones;
+import dev.varve.query.value.Zone;
+import dev.varve.runtime.HeapBudget;
 import dev.varve.sql.engine.Syntax.Query;
+import io.netty.buffer.ByteBufUtil;
 import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.ZoneId;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -13,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.h2.value.Value;
@@ -23,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * VarveException} of a read that failed, and ends if its thread is interrupted. Thread-safe.
  */
 public final class Engine {
-  public static final Engine SHARED = new Engine(new Memory(Runtime.getRuntime().maxMemory() / 4));
+  public static final Engine SHARED =
+      new Engine(new Memory(HeapBudget.PROCESS, Runtime.getRuntime().maxMemory() / 4));
 
   /**
    * What a statement runs on.
@@ -36,7 +41,7 @@ public final class Engine {
   public record Context(
       Database db,
       String user,
-      ZoneId zone,
+      Zone zone,
       Instant start,
       Duration limit,
       UnaryOperator<String> setting) {}
@@ -47,7 +52,7 @@ public final class Engine {
   /** A statement's arguments, which may be read only once their types are known. */
   public interface Arguments {
     /** Counts from 0. */
-    @Nullable Object value(int index, SqlType type, ZoneId zone);
+    @Nullable Object value(int index, SqlType type, Zone zone);
   }
 
   private static final int MAX_HEADING = 1 << 20;
@@ -94,7 +99,8 @@ public final class Engine {
               throw new SqlException(
                   "54000", "an answer's names may have " + MAX_HEADING + " characters in all");
             }
-            return new Prepared(this, sql, new SoftReference<>(query), types, columns);
+            return new Prepared(
+                this, sql, new SoftReference<>(query), types, columns, context.zone().version());
           }
         });
   }
@@ -132,10 +138,12 @@ public final class Engine {
       String sql,
       SoftReference<Query> parsed,
       List<SqlType> parameters,
-      List<Column> columns) {
+      List<Column> columns,
+      TimeZones zones) {
     /**
      * Makes a whole answer, which shares nothing with any other. Several may be open at once. It
-     * throws if this database's schema would give the answer other columns.
+     * throws if this database's schema would give the answer other columns, or its arguments other
+     * time zones.
      */
     public Rows run(Context context, List<@Nullable Object> arguments) {
       if (arguments.size() != parameters.size()) {
@@ -149,7 +157,7 @@ public final class Engine {
                 new Translator(run, parameters, (i, _, _) -> arguments.get(i), false);
             Query query = Objects.requireNonNullElseGet(parsed.get(), () -> QueryParser.parse(sql));
             Translator.Table table = translator.table(query, null);
-            if (!table.columns().equals(columns)) {
+            if (!table.columns().equals(columns) || !zones.equals(context.zone().version())) {
               throw SqlException.stale();
             }
             Iterator<Value[]> rows =
@@ -161,6 +169,9 @@ public final class Engine {
 
   /** An answer, whose values have the classes that {@link SqlType} names. */
   public static final class Rows implements AutoCloseable {
+    /** A value's length, and the text of any but a text, bytes or a decimal. */
+    private static final int SHORT_VALUE_BYTES = 80;
+
     private final List<Column> columns;
     private final Queue<Value[]> rows = new ArrayDeque<>();
     private final Memory.Account memory;
@@ -170,6 +181,33 @@ public final class Engine {
       this.memory = memory;
       all.forEachRemaining(rows::add);
       memory.keepOnly(rows.stream().mapToLong(Memory::bytes).sum());
+    }
+
+    /**
+     * Returns at least the bytes of the widest row, as PostgreSQL's protocol sends it.
+     *
+     * @throws SqlException if a text cannot be sent so
+     */
+    public long widest(IntPredicate isBinary) {
+      long widest = 0;
+      for (Value[] row : rows) {
+        long bytes = 0;
+        for (int i = 0; i < row.length; i++) {
+          bytes += SHORT_VALUE_BYTES + longBytes(row[i], isBinary.test(i));
+        }
+        widest = Math.max(widest, bytes);
+      }
+      return widest;
+    }
+
+    private static long longBytes(Value value, boolean isBinary) {
+      return switch (value.getValueType()) {
+        case Value.VARCHAR -> ByteBufUtil.utf8Bytes(Texts.withoutNul(value.getString()));
+        case Value.VARBINARY -> (isBinary ? 1L : 2L) * value.getBytesNoCopy().length;
+        case Value.NUMERIC ->
+            (long) value.getBigDecimal().precision() + Math.abs(value.getBigDecimal().scale());
+        default -> 0;
+      };
     }
 
     /** Returns null after the last row. */

@@ -12,8 +12,10 @@ import dev.varve.sql.engine.Syntax.Parameter;
 import dev.varve.sql.engine.Syntax.Reference;
 import dev.varve.sql.engine.Syntax.Resolved;
 import dev.varve.sql.engine.Syntax.Subquery;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -22,6 +24,12 @@ import org.h2.value.Value;
 
 /** Gives the expressions of one SELECT their types, by PostgreSQL's rules, and translates them. */
 final class Expressions {
+  /** A test of one column against one value, or against those of an IN. */
+  private record LookUp(Relation table, int cost, boolean isList) {}
+
+  /** By the test's translation. */
+  private final Map<String, LookUp> lookUps = new HashMap<>();
+
   private final Translator translator;
   private final Run run;
   private final Scope scope;
@@ -85,7 +93,12 @@ final class Expressions {
 
   private Term call(String name, List<Term> arguments) {
     return switch (name) {
-      case "AND", "OR" -> run.term(BOOL, "%s", join(conditions(name, arguments), " " + name + " "));
+      case "AND" ->
+          run.term(BOOL, "%s", join(favouringLists(conditions(name, arguments)), " AND "));
+      case "OR" -> {
+        List<Term> tests = conditions(name, arguments);
+        yield tests.size() == 1 ? tests.getFirst() : run.term(BOOL, "%s", join(tests, " OR "));
+      }
       case "NOT" -> run.term(BOOL, "NOT %s", conditions(name, arguments).getFirst());
       case "IS TRUE", "IS FALSE" -> unindexed(conditions(name, arguments).getFirst() + " " + name);
       case "IS NULL" -> unindexed(arguments.getFirst() + " IS NULL");
@@ -110,7 +123,41 @@ final class Expressions {
           table -> both.forEach(side -> table.offerKey(side, Source.UNINDEXED)));
     }
     Term test = run.term(BOOL, "%s %s %s", both.get(0), operator, both.get(1));
-    return operator.equals("=") ? test : unindexed(test.sql());
+    if (!operator.equals("=")) {
+      return unindexed(test.sql());
+    } else if (both.get(0).constant() == null && both.get(1).constant() == null) {
+      return test;
+    }
+    return noted(test, both.get(both.get(0).constant() == null ? 0 : 1), false);
+  }
+
+  private Term noted(Term test, Term value, boolean isList) {
+    for (Relation table : scope.relations) {
+      int column = table.columnOf(value);
+      if (column >= 0) {
+        lookUps.put(test.sql(), new LookUp(table, table.source.cost(column), isList));
+      }
+    }
+    return test;
+  }
+
+  /**
+   * H2 gives up an IN's look-ups for any {@code =} on its table, so this hides those that cost
+   * more.
+   */
+  private List<Term> favouringLists(List<Term> tests) {
+    Map<Relation, Integer> least = new HashMap<>();
+    tests.stream()
+        .map(test -> lookUps.get(test.sql()))
+        .filter(each -> each != null && each.isList)
+        .forEach(each -> least.merge(each.table, each.cost, Math::min));
+    return tests.stream()
+        .map(test -> {
+          LookUp own = lookUps.get(test.sql());
+          boolean costsMore = own != null && own.cost > least.getOrDefault(own.table, own.cost);
+          return costsMore ? unindexed(test.sql()) : test;
+        })
+        .toList();
   }
 
   /**
@@ -135,7 +182,8 @@ final class Expressions {
       SqlType compared = Casts.comparedAs(value, "=", run.casts.cast(items.getFirst(), type));
       UnaryOperator<Term> alike = each -> run.casts.ordered(run.casts.cast(each, compared));
       List<Term> list = items.stream().map(each -> run.casts.cast(each, type)).map(alike).toList();
-      return run.term(BOOL, "%s IN (%s)", sought(alike.apply(value)), join(list, ", "));
+      Term key = sought(alike.apply(value));
+      return noted(run.term(BOOL, "%s IN (%s)", key, join(list, ", ")), key, true);
     }
     for (Term item : items) {
       SqlType compared = Casts.comparedAs(value, "=", item);
@@ -237,12 +285,13 @@ final class Expressions {
       throw new SqlException("42601", "subquery must return only one column");
     }
     boolean isCorrelated = !inner.imports.isEmpty();
+    Term local = null;
     if (operand != null) {
       Term value = run.casts.cast(results.getFirst(), results.getFirst().type());
       List<Term> both = run.casts.comparable(operand, test, value);
       Term left = both.getFirst();
       // H2 would look a bare column up for = ALL too, and lose the rows that an empty set admits.
-      Term local = test.equals("= ANY") ? sought(left) : run.opaque(left);
+      local = test.equals("= ANY") ? sought(left) : run.opaque(left);
       test = (isCorrelated ? inner.imported(left) : local) + " " + test;
       results = both.subList(1, 2);
     }
@@ -258,7 +307,7 @@ final class Expressions {
             test,
             rows.query(rows.types));
     if (!isCorrelated) {
-      return outcome;
+      return local == null ? outcome : noted(outcome, local, true);
     }
     Function<Value[], Value> forRow =
         arguments -> {

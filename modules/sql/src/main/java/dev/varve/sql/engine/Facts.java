@@ -10,7 +10,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * statement's own, which so never waits behind another statement.
  */
 final class Facts extends Datoms.Source {
-  /** A shorter batch is not worth a hand-over, or has large values that nothing counts. */
+  /** A shorter batch is not worth a hand-over. */
   private static final int LEAST_AHEAD = 256;
 
   private static final ThreadPoolExecutor READERS =
@@ -29,7 +31,9 @@ final class Facts extends Datoms.Source {
               Thread.ofPlatform().daemon().name("sql-scan").factory());
 
   private final Run run;
-  private final Batches scan;
+  private final Supplier<Batches> opener;
+  private final LongConsumer counter;
+  private @Nullable Batches scan;
   private final LongUnaryOperator growth;
   private long bytes;
   private List<Datom> batch = List.of();
@@ -37,10 +41,16 @@ final class Facts extends Datoms.Source {
   private boolean hasMore = true;
   private @Nullable FutureTask<List<Datom>> ahead;
 
-  /** Takes what gives a batch's size from that of the one before, or from 0. */
-  Facts(Run run, Batches scan, LongUnaryOperator growth) {
+  /**
+   * The scan is opened only at its first read, so each is counted before the next holds anything.
+   *
+   * @param growth gives a batch's size from that of the one before, or from 0
+   * @param counter is told by how much each batch's last datom, even a hidden one, passed that size
+   */
+  Facts(Run run, Supplier<Batches> opener, LongUnaryOperator growth, LongConsumer counter) {
     this.run = run;
-    this.scan = scan;
+    this.opener = opener;
+    this.counter = counter;
     this.growth = growth;
   }
 
@@ -67,8 +77,19 @@ final class Facts extends Datoms.Source {
 
   private FutureTask<List<Datom>> nextBatch() {
     bytes = growth.applyAsLong(bytes);
+    return new FutureTask<>(this::read);
+  }
+
+  private List<Datom> read() {
+    Batches open = scan == null ? opener.get() : scan;
+    // A scan that has ended or is refused lets go of its buffers at once.
+    scan = null;
     List<Datom> read = new ArrayList<>();
-    return new FutureTask<>(() -> hasMore = scan.read(bytes, read), read);
+    long excess = open.read(bytes, read) - bytes;
+    hasMore = excess >= 0;
+    counter.accept(excess);
+    scan = hasMore ? open : null;
+    return read;
   }
 
   private static List<Datom> await(FutureTask<List<Datom>> task) {
@@ -76,7 +97,7 @@ final class Facts extends Datoms.Source {
     try {
       return task.get();
     } catch (ExecutionException e) {
-      throw VarveException.from(e);
+      throw e.getCause() instanceof SqlException refusal ? refusal : VarveException.from(e);
     } catch (InterruptedException _) {
       throw SqlException.cancelled();
     }

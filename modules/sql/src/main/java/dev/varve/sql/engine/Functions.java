@@ -349,10 +349,7 @@ final class Functions {
         Map.of(
             DATE, a -> Times.extract(field.apply(a), day(a, 1)),
             TIMESTAMP, a -> Times.extract(field.apply(a), utc(a, 1)),
-            TIMESTAMPTZ,
-                a ->
-                    Times.extract(
-                        field.apply(a), OffsetDateTime.ofInstant(instant(a, 1), a.zone())),
+            TIMESTAMPTZ, a -> Times.extract(field.apply(a), a.zone().at(instant(a, 1))),
             INTERVAL, a -> Times.extract(field.apply(a), span(a, 1)));
     parts.forEach((type, part) -> {
       define("extract", NUMERIC, part::apply, TEXT, type);
@@ -368,20 +365,20 @@ final class Functions {
     define(
         "timezone",
         TIMESTAMPTZ,
-        a -> Times.instant(local(a, 1), Times.zone(a.text(0))),
+        a -> Times.zone(a.text(0), a.zone()).instant(local(a, 1)),
         TEXT,
         TIMESTAMP);
     define(
         "timezone",
         TIMESTAMP,
-        a -> LocalDateTime.ofInstant(instant(a, 1), Times.zone(a.text(0))),
+        a -> Times.zone(a.text(0), a.zone()).local(instant(a, 1)),
         TEXT,
         TIMESTAMPTZ);
     define("to_char", TEXT, a -> Times.toChar(local(a, 0), a.text(1)), TIMESTAMP, TEXT);
     define(
         "to_char",
         TEXT,
-        a -> Times.toChar(LocalDateTime.ofInstant(instant(a, 0), a.zone()), a.text(1)),
+        a -> Times.toChar(a.zone().local(instant(a, 0)), a.text(1)),
         TIMESTAMPTZ,
         TEXT);
     define(
@@ -413,11 +410,8 @@ final class Functions {
 
   private static void defineSession() {
     define("now current_timestamp", TIMESTAMPTZ, a -> a.run().context.start());
-    define(
-        "localtimestamp",
-        TIMESTAMP,
-        a -> LocalDateTime.ofInstant(a.run().context.start(), a.zone()));
-    define("current_date", DATE, a -> LocalDate.ofInstant(a.run().context.start(), a.zone()));
+    define("localtimestamp", TIMESTAMP, a -> a.zone().local(a.run().context.start()));
+    define("current_date", DATE, a -> a.zone().local(a.run().context.start()).toLocalDate());
     define("current_user session_user user", TEXT, a -> a.run().context.user());
     define("current_database current_catalog", TEXT, _ -> "varve");
     define("current_schema", TEXT, _ -> "public");

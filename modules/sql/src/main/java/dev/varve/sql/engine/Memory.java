@@ -1,9 +1,10 @@
 package dev.varve.sql.engine;
 
-import java.util.concurrent.atomic.AtomicLong;
+import dev.varve.runtime.HeapBudget;
+import dev.varve.runtime.HeapPool;
 import org.h2.value.Value;
 
-/** The heap that statements may hold together. Thread-safe. */
+/** The heap that statements may hold together, out of the process's budget. Thread-safe. */
 final class Memory {
   /** An array of values, and its place in a list, a tree or a hash table. */
   static final int ROW_BYTES = 64;
@@ -11,9 +12,10 @@ final class Memory {
   private static final int STEP_BYTES = 1 << 16;
 
   private final long limit;
-  private final AtomicLong taken = new AtomicLong();
+  private final HeapPool pool;
 
-  Memory(long limit) {
+  Memory(HeapBudget budget, long limit) {
+    this.pool = new HeapPool(budget, limit);
     this.limit = limit;
   }
 
@@ -35,39 +37,65 @@ final class Memory {
     return bytes;
   }
 
-  /** What one statement holds, which is half of the whole at most. For one thread. */
+  /**
+   * What one statement holds, which is half of the whole at most. For one thread, but for scans.
+   */
   final class Account implements AutoCloseable {
     private long used;
     private long reserved;
 
+    // Written under this object's lock.
+    private volatile long ofScans;
+    private boolean hasEnded;
+
     /** Takes more, or gives some back. */
     void add(long bytes) {
       used += bytes;
-      if (used > limit / 2) {
-        throw new SqlException(
-            "53200",
-            "the statement needs over %d MiB of memory: sort, group, join or return fewer rows"
-                .formatted(limit >> 21));
-      }
+      requireWithinLimit(used + ofScans);
       if (used > reserved) {
         long more = used - reserved + STEP_BYTES;
+        take(more);
         reserved += more;
-        if (taken.addAndGet(more) > limit) {
-          throw new SqlException("53200", "other statements have taken SQL's memory: try again");
-        }
+      }
+    }
+
+    /** Takes more for a scan, until the answer is made. Any thread may call it. */
+    synchronized void addForScan(long bytes) {
+      if (!hasEnded) {
+        requireWithinLimit(used + ofScans + bytes);
+        take(bytes);
+        ofScans += bytes;
+      }
+    }
+
+    private void requireWithinLimit(long bytes) {
+      if (bytes > limit / 2) {
+        throw new SqlException(
+            "53200",
+            "the statement needs over %d MiB of memory: read, sort, group, join or return less"
+                .formatted(limit >> 21));
+      }
+    }
+
+    private void take(long bytes) {
+      if (!pool.tryAcquire(bytes)) {
+        throw new SqlException(
+            "53200", "other statements and calls have taken this peer's memory: try again");
       }
     }
 
     /** Tells whether it can afford what would only make it faster. */
     boolean hasRoom() {
-      return used < limit / 4 && taken.get() < limit / 2;
+      return used + ofScans < limit / 4 && pool.taken() < limit / 2;
     }
 
     /** Gives back all but what the answer takes. */
-    void keepOnly(long bytes) {
+    synchronized void keepOnly(long bytes) {
       used = Math.min(bytes, reserved);
-      taken.addAndGet(used - reserved);
+      pool.release(reserved + ofScans - used);
       reserved = used;
+      ofScans = 0;
+      hasEnded = true;
     }
 
     @Override

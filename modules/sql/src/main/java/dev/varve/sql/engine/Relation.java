@@ -71,13 +71,17 @@ final class Relation {
     return types.size() - 1;
   }
 
+  /** Returns which of these columns a term is, or -1. */
+  int columnOf(Term term) {
+    String prefix = name + ".C";
+    return term.sql().startsWith(prefix)
+        ? Integer.parseInt(term.sql().substring(prefix.length()))
+        : -1;
+  }
+
   /** Lets H2 look rows up by a term, if that is one of these columns, and costs no more. */
   boolean offerKey(Term term, int mostCost) {
-    String prefix = name + ".C";
-    int column =
-        term.sql().startsWith(prefix)
-            ? Integer.parseInt(term.sql().substring(prefix.length()))
-            : -1;
+    int column = columnOf(term);
     if (column >= 0 && source.cost(column) <= mostCost && keys.cardinality() < MAX_KEYS) {
       keys.set(column);
     }

@@ -1,9 +1,9 @@
 package dev.varve.sql.engine;
 
+import dev.varve.query.value.Zone;
 import dev.varve.sql.engine.Engine.Context;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -51,7 +51,7 @@ final class Run {
       return get(index, BigDecimal.class);
     }
 
-    ZoneId zone() {
+    Zone zone() {
       return run.context.zone();
     }
   }

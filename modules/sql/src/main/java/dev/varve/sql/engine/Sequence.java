@@ -1,9 +1,8 @@
 package dev.varve.sql.engine;
 
 import dev.varve.model.Instants;
+import dev.varve.query.value.Zone;
 import dev.varve.sql.engine.SqlType.Interval;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
@@ -19,7 +18,7 @@ final class Sequence implements Source {
   private static final String NAME = "generate_series";
 
   final SqlType type;
-  private final ZoneId zone;
+  private final Zone zone;
   private final Value first;
   private final Value last;
   private final Value step;
@@ -38,7 +37,7 @@ final class Sequence implements Source {
           "42883", NAME + " takes whole numbers, or two timestamps and an interval");
     }
     Term by = given.size() == 3 ? given.get(2) : run.constant(type, 1);
-    zone = type == SqlType.TIMESTAMPTZ ? run.context.zone() : ZoneOffset.UTC;
+    zone = type == SqlType.TIMESTAMPTZ ? run.context.zone() : Zone.UTC;
     first = run.casts.cast(given.get(0), type).value(NAME);
     last = run.casts.cast(given.get(1), type).value(NAME);
     step = run.casts.require(by, type.isWhole() ? type : SqlType.INTERVAL, NAME).value(NAME);

@@ -3,6 +3,8 @@ package dev.varve.sql.engine;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.varve.api.Database;
+import dev.varve.db.history.Datoms;
+import dev.varve.db.history.HeapSize;
 import dev.varve.db.tables.SqlNames;
 import dev.varve.db.tables.TableRows;
 import dev.varve.model.Attribute;
@@ -30,6 +32,7 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.h2.value.Value;
@@ -63,6 +66,11 @@ final class StoredTable implements Source {
   private final boolean isHistory;
   private final boolean isList;
   private final int numberColumn;
+
+  /** For each attribute, the most by which a batch has passed its size. */
+  private final AtomicLongArray largest;
+
+  private long mostListed;
   private long batchBytes = FIRST_BATCH_BYTES;
 
   StoredTable(Run run, Database db, Syntax.Name name, boolean isHistory) {
@@ -76,6 +84,7 @@ final class StoredTable implements Source {
     this.db = isHistory ? db.history() : db;
     this.isHistory = isHistory;
     attributes = layout.attributes;
+    largest = new AtomicLongArray(attributes.size());
     isList = attributes.getFirst().many();
     columns = new ArrayList<>(layout.columns);
     numberColumn = SqlNames.startsTransactions(attributes.getFirst()) ? columns.size() : -1;
@@ -162,7 +171,7 @@ final class StoredTable implements Source {
 
   @Override
   public Iterator<Value[]> scan(BitSet used) {
-    return rows(attribute -> facts(Scan.attribute(attribute.id())), used);
+    return rows(attribute -> facts(attribute, Scan.attribute(attribute.id())), used);
   }
 
   @Override
@@ -178,6 +187,7 @@ final class StoredTable implements Source {
     }
     Iterator<Datom> holders =
         facts(
+            attribute,
             attribute.isRef()
                 ? Scan.refsTo((Long) v, attribute.id())
                 : Scan.value(attribute.id(), v));
@@ -217,7 +227,7 @@ final class StoredTable implements Source {
     if (!isId(e)) {
       return Collections.emptyIterator();
     }
-    Function<Attribute, Iterator<Datom>> read = each -> facts(Scan.entity(e, each.id()));
+    Function<Attribute, Iterator<Datom>> read = each -> facts(each, Scan.entity(e, each.id()));
     if (!isHistory && !isList) {
       // The other columns matter only if they alone give the entity a row.
       Iterator<Value[]> narrow =
@@ -234,8 +244,43 @@ final class StoredTable implements Source {
     return rows(read, used);
   }
 
-  private Iterator<Datom> facts(Scan scan) {
-    return new Facts(run, FilteredConnection.batches(db, scan), this::largerBatch);
+  private Iterator<Datom> facts(Attribute attribute, Scan scan) {
+    return new Facts(
+        run,
+        () -> FilteredConnection.batches(db, scan),
+        this::largerBatch,
+        bytes -> countLarge(attribute, bytes));
+  }
+
+  /** A column holds a value in its row, and the next both decoded and as it is stored. */
+  private void countLarge(Attribute attribute, long bytes) {
+    if (bytes > FIRST_BATCH_BYTES) {
+      long before = largest.getAndAccumulate(attributes.indexOf(attribute), bytes, Math::max);
+      if (bytes > before) {
+        run.memory.addForScan(2 * (bytes - before));
+      }
+    }
+  }
+
+  /** A list's history holds all of one entity's values, until it has read that entity's last. */
+  private Iterator<Datom> countingListed(Iterator<Datom> changes) {
+    return new Datoms.Source() {
+      private long entity = Ids.NONE;
+      private long listed;
+
+      @Override
+      public @Nullable Datom advance() {
+        Datom change = Datoms.poll(changes);
+        if (change != null) {
+          long bytes = HeapSize.ofDatom(change) + 2L * Memory.ROW_BYTES;
+          listed = (change.e() == entity ? listed : 0) + (change.added() ? bytes : -bytes);
+          entity = change.e();
+          run.memory.add(Math.max(0, listed - mostListed));
+          mostListed = Math.max(listed, mostListed);
+        }
+        return change;
+      }
+    };
   }
 
   /** Batches grow while scans go on and memory is to spare. Each column may hold two. */
@@ -249,7 +294,9 @@ final class StoredTable implements Source {
   }
 
   private Iterator<Value[]> rows(Function<Attribute, Iterator<Datom>> read, BitSet used) {
-    TableRows rows = new TableRows(attributes.stream().map(read).toList(), isHistory, isList);
+    var scans =
+        attributes.stream().map(isHistory && isList ? read.andThen(this::countingListed) : read);
+    TableRows rows = new TableRows(scans.toList(), isHistory, isList);
     return new Iterator<>() {
       @Override
       public boolean hasNext() {

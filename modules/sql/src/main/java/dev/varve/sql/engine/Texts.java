@@ -1,5 +1,6 @@
 package dev.varve.sql.engine;
 
+import dev.varve.query.value.Zone;
 import dev.varve.sql.engine.SqlType.Interval;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -9,7 +10,6 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
@@ -53,7 +53,7 @@ public final class Texts {
 
   private Texts() {}
 
-  public static String format(SqlType type, Object value, ZoneId zone) {
+  public static String format(SqlType type, Object value, Zone zone) {
     return switch (type) {
       case BOOL -> (Boolean) value ? "t" : "f";
       case BYTEA -> "\\x" + HexFormat.of().formatHex((byte[]) value);
@@ -63,7 +63,7 @@ public final class Texts {
       case DATE -> moment((LocalDate) value, "");
       case TIMESTAMP -> moment((LocalDateTime) value, "");
       case TIMESTAMPTZ -> {
-        OffsetDateTime there = OffsetDateTime.ofInstant((Instant) value, zone);
+        OffsetDateTime there = zone.at((Instant) value);
         yield moment(there.toLocalDateTime(), OFFSET.format(there));
       }
       case INTERVAL -> span((Interval) value);
@@ -71,7 +71,7 @@ public final class Texts {
     };
   }
 
-  public static Object parse(SqlType type, String given, ZoneId zone) {
+  public static Object parse(SqlType type, String given, Zone zone) {
     String text = given.trim();
     try {
       return switch (type) {
@@ -97,6 +97,14 @@ public final class Texts {
     } catch (DateTimeException _) {
       throw refusal("22008", "date/time field value out of range", type, given);
     }
+  }
+
+  /** Clients written in C would take the text to end there. */
+  public static String withoutNul(String text) {
+    if (text.indexOf(0) >= 0) {
+      throw new SqlException("22021", "PostgreSQL's text cannot hold the character U+0000");
+    }
+    return text;
   }
 
   /** Matches what is not read here, and PostgreSQL might read. */
@@ -161,7 +169,7 @@ public final class Texts {
             exponent);
   }
 
-  private static Object moment(SqlType type, String text, ZoneId zone) {
+  private static Object moment(SqlType type, String text, Zone zone) {
     Matcher parts = MOMENT.matcher(text);
     if (!parts.matches()) {
       throw new IllegalArgumentException();
@@ -174,12 +182,12 @@ public final class Texts {
                 Integer.parseInt(parts.group(2)),
                 Integer.parseInt(parts.group(3)))
             .atTime(parts.group(4) == null ? LocalTime.MIDNIGHT : LocalTime.parse(parts.group(4)));
-    ZoneId named = parts.group(6) == null ? zone : Times.zone(parts.group(6));
-    ZoneId where = parts.group(5) == null ? named : ZoneOffset.of(parts.group(5));
+    Zone named = parts.group(6) == null ? zone : Times.zone(parts.group(6), zone);
+    ZoneOffset offset = parts.group(5) == null ? null : ZoneOffset.of(parts.group(5));
     return switch (type) {
       case DATE -> local.toLocalDate();
       case TIMESTAMP -> local;
-      default -> Times.instant(local, where);
+      default -> offset == null ? named.instant(local) : local.toInstant(offset);
     };
   }
 

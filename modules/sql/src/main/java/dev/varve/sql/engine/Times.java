@@ -1,15 +1,14 @@
 package dev.varve.sql.engine;
 
+import dev.varve.model.VarveException;
+import dev.varve.query.value.Zone;
 import dev.varve.sql.engine.SqlType.Interval;
 import java.math.BigDecimal;
-import java.time.DateTimeException;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.IsoFields;
@@ -40,25 +39,20 @@ final class Times {
   private Times() {}
 
   /** Takes no abbreviation or offset, since PostgreSQL and Java give those different meanings. */
-  static ZoneId zone(String name) {
+  static Zone zone(String name, Zone session) {
     try {
       if (name.equalsIgnoreCase("UTC")) {
-        return ZoneOffset.UTC;
+        return session.named("UTC");
       } else if (name.contains("/")) {
-        return ZoneId.of(name);
+        return session.named(name);
       }
-    } catch (DateTimeException _) {
+    } catch (VarveException _) {
       // It is refused as any other name is.
     }
     throw new SqlException(
         "22023",
         "time zone \"%.100s\" not recognized: give UTC, or a name such as America/New_York"
             .formatted(name));
-  }
-
-  /** A time that the clocks showed twice is the later one. */
-  static Instant instant(LocalDateTime local, ZoneId zone) {
-    return local.atZone(zone).withLaterOffsetAtOverlap().toInstant();
   }
 
   static long micros(Instant instant) {
@@ -86,13 +80,13 @@ final class Times {
   }
 
   /** Months and then days move the zone's clock, and the rest is elapsed time. */
-  static Instant plus(Instant start, Interval span, ZoneId zone) {
+  static Instant plus(Instant start, Interval span, Zone zone) {
     Instant moved = start;
     if (span.months() != 0) {
-      moved = instant(LocalDateTime.ofInstant(moved, zone).plusMonths(span.months()), zone);
+      moved = zone.instant(zone.local(moved).plusMonths(span.months()));
     }
     if (span.days() != 0) {
-      moved = instant(LocalDateTime.ofInstant(moved, zone).plusDays(span.days()), zone);
+      moved = zone.instant(zone.local(moved).plusDays(span.days()));
     }
     return moved.plus(span.micros(), ChronoUnit.MICROS);
   }
@@ -124,12 +118,12 @@ final class Times {
   }
 
   /** A unit below a day keeps the offset, so the two hours of a night's overlap stay apart. */
-  static Instant truncate(String unit, Instant instant, ZoneId zone) {
-    OffsetDateTime there = OffsetDateTime.ofInstant(instant, zone);
+  static Instant truncate(String unit, Instant instant, Zone zone) {
+    OffsetDateTime there = zone.at(instant);
     LocalDateTime start = truncate(unit, there.toLocalDateTime());
     return BELOW_A_DAY.contains(unit.toLowerCase(Locale.ROOT))
         ? start.toInstant(there.getOffset())
-        : instant(start, zone);
+        : zone.instant(start);
   }
 
   static BigDecimal extract(String field, LocalDate day) {

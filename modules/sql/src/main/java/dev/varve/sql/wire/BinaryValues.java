@@ -1,5 +1,6 @@
 package dev.varve.sql.wire;
 
+import dev.varve.query.value.Zone;
 import dev.varve.sql.engine.SqlException;
 import dev.varve.sql.engine.SqlType;
 import dev.varve.sql.engine.Texts;
@@ -38,7 +39,7 @@ final class BinaryValues {
     }
     switch (type) {
       case TEXT, UUID ->
-          out.writeCharSequence(Message.withoutNul((String) value), StandardCharsets.UTF_8);
+          out.writeCharSequence(Texts.withoutNul((String) value), StandardCharsets.UTF_8);
       case BOOL -> out.writeBoolean((Boolean) value);
       case INT2 -> out.writeShort(((Number) value).shortValue());
       case INT4 -> out.writeInt(((Number) value).intValue());
@@ -144,7 +145,7 @@ final class BinaryValues {
       digits.append(Integer.toString(10_000 + group), 1, 1 + GROUP);
     }
     String number = digits + "e" + (weight + 1 - groups) * GROUP;
-    return ((BigDecimal) Texts.parse(SqlType.NUMERIC, number, ZoneOffset.UTC))
+    return ((BigDecimal) Texts.parse(SqlType.NUMERIC, number, Zone.UTC))
         .setScale(scale, RoundingMode.DOWN);
   }
 }

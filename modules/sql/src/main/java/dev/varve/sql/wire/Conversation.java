@@ -122,12 +122,8 @@ final class Conversation {
     if (out.size() + size < Link.PART_BYTES) {
       out.add(rows);
     } else {
-      // A part is only larger than two if it has a very wide row.
-      int wide = Math.max(0, size - 2 * Link.PART_BYTES);
-      working.add(wide);
       flush();
       link.send(rows);
-      working.add(-wide);
     }
   }
 

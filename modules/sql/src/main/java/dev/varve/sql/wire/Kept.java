@@ -1,11 +1,11 @@
 package dev.varve.sql.wire;
 
 import dev.varve.model.Coercion;
+import dev.varve.runtime.HeapPool;
 import dev.varve.sql.engine.SqlException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /** A connection's prepared statements, or its portals, by name and within limits. */
@@ -22,7 +22,7 @@ final class Kept<T> {
   private final Consumer<T> closer;
   private final Map<String, Entry<T>> entries = new HashMap<>();
 
-  Kept(Kind kind, Semaphore shared, Consumer<T> closer) {
+  Kept(Kind kind, HeapPool shared, Consumer<T> closer) {
     this.kind = kind;
     this.share = new Share(shared, SqlServer.OWN_KEPT_BYTES);
     this.closer = closer;

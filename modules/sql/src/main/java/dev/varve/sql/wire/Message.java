@@ -2,6 +2,7 @@ package dev.varve.sql.wire;
 
 import dev.varve.sql.engine.SqlException;
 import dev.varve.sql.engine.SqlType;
+import dev.varve.sql.engine.Texts;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
@@ -61,7 +62,7 @@ record Message(char kind, ByteBuf body) {
   /** Reads all of a buffer as text. */
   static String text(ByteBuf in) {
     try {
-      return withoutNul(
+      return Texts.withoutNul(
           StandardCharsets.UTF_8
               .newDecoder()
               .decode(in.readSlice(in.readableBytes()).nioBuffer())
@@ -69,14 +70,6 @@ record Message(char kind, ByteBuf body) {
     } catch (CharacterCodingException _) {
       throw new SqlException("22021", "the text is not valid UTF-8");
     }
-  }
-
-  /** Clients written in C would take the text to end there. */
-  static String withoutNul(String text) {
-    if (text.indexOf(0) >= 0) {
-      throw new SqlException("22021", "PostgreSQL's text cannot hold the character U+0000");
-    }
-    return text;
   }
 
   int size() {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement with its arguments, whose rows may be fetched a few at a time. */
 final class Portal implements AutoCloseable {
+  private static final int MAX_ROW_BYTES = 16 << 20;
+
   final Statement statement;
   final Message.Formats formats;
 
@@ -27,6 +29,7 @@ final class Portal implements AutoCloseable {
   private final List<@Nullable String> spelled;
   private Engine.@Nullable Context context;
   private Engine.@Nullable Rows rows;
+  private int widestRow;
   private long sent;
   private final MessageDigest sha256 = Hash.sha256();
   private byte[] sentHash = {};
@@ -61,6 +64,9 @@ final class Portal implements AutoCloseable {
    */
   long fetch(Request request, Reads reads, int limit, Conversation outlet) {
     Engine.Context running = open(request, reads, outlet);
+    // Room for the widest row is taken now, so that the want of it cannot cut the answer short.
+    int wide = Math.max(0, 2 * widestRow - Link.PART_BYTES);
+    outlet.working.add(wide);
     Replies part = new Replies();
     long before = sent;
     boolean logged = false;
@@ -86,6 +92,7 @@ final class Portal implements AutoCloseable {
         outlet.accept(part);
       }
     }
+    outlet.working.add(-wide);
     return sent - before;
   }
 
@@ -130,6 +137,11 @@ final class Portal implements AutoCloseable {
     Engine.Prepared query = Objects.requireNonNull(statement.query());
     rows = query.run(on, arguments.subList(0, query.parameters().size()));
     context = on;
+    long widest = rows.widest(formats::isBinary);
+    if (widest > MAX_ROW_BYTES) {
+      throw new SqlException("54000", "a row may have at most " + MAX_ROW_BYTES + " bytes");
+    }
+    widestRow = (int) widest;
     return on;
   }
 

@@ -1,5 +1,6 @@
 package dev.varve.sql.wire;
 
+import dev.varve.query.value.Zone;
 import dev.varve.server.route.Request;
 import dev.varve.sql.engine.Engine;
 import dev.varve.sql.engine.SqlException;
@@ -7,8 +8,6 @@ import dev.varve.sql.engine.SqlType;
 import dev.varve.sql.engine.Texts;
 import dev.varve.sql.wire.Script.Command;
 import io.netty.buffer.ByteBuf;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -238,7 +237,7 @@ final class Protocol implements AutoCloseable {
     int weight = statement.weight() + 2 * message.size();
     for (int i = 0; i < count; i++) {
       SqlType type = Objects.requireNonNull(Message.type(statement.oids().get(i)));
-      Object value = given.value(i, type, zone());
+      Object value = given.value(i, type, zone(statement));
       if (statement.oids().get(i) == Message.PADDED
           && value instanceof String padded
           && padded.endsWith(" ")) {
@@ -246,7 +245,7 @@ final class Protocol implements AutoCloseable {
             "0A000",
             "a parameter of the type char(n) that ends in a blank is not supported: trim it, or send it as text");
       }
-      String text = value == null ? null : Texts.format(type, value, ZoneOffset.UTC);
+      String text = value == null ? null : Texts.format(type, value, Zone.UTC);
       arguments.add(value);
       spelled.add(text);
       // A short exponent can stand for many digits.
@@ -346,7 +345,7 @@ final class Protocol implements AutoCloseable {
         name == null
             ? Stream.of(Setting.values()).map(each -> new Object[] {each.label, settings.get(each)})
             : Stream.<Object[]>of(new Object[] {reads.show(name)});
-    rows.forEach(row -> out.row(portal.statement.columns(), portal.formats, row, zone()));
+    rows.forEach(row -> out.row(portal.statement.columns(), portal.formats, row, Zone.UTC));
     return "SHOW";
   }
 
@@ -363,7 +362,8 @@ final class Protocol implements AutoCloseable {
     statements.remove(name);
   }
 
-  private ZoneId zone() {
-    return Setting.zone(settings.get(Setting.TIME_ZONE));
+  private Zone zone(Statement statement) {
+    return Setting.zone(
+        settings.get(Setting.TIME_ZONE), Objects.requireNonNull(statement.query()).zones());
   }
 }

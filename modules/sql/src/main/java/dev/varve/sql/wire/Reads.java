@@ -8,6 +8,7 @@ import dev.varve.model.Ids;
 import dev.varve.model.VarveException;
 import dev.varve.model.text.Edn;
 import dev.varve.peer.FilteredConnection;
+import dev.varve.query.value.TimeZones;
 import dev.varve.server.auth.Access;
 import dev.varve.server.auth.Authenticator;
 import dev.varve.server.auth.Caller;
@@ -208,7 +209,7 @@ final class Reads {
     return new Engine.Context(
         db,
         request.client().name(),
-        Setting.zone(settings.get(Setting.TIME_ZONE)),
+        Setting.zone(settings.get(Setting.TIME_ZONE), TimeZones.ofSchema(db.schema())),
         Instant.now().truncatedTo(ChronoUnit.MICROS),
         limit,
         name ->

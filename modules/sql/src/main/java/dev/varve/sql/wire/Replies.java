@@ -1,6 +1,7 @@
 package dev.varve.sql.wire;
 
 import dev.varve.model.VarveException;
+import dev.varve.query.value.Zone;
 import dev.varve.sql.engine.Engine;
 import dev.varve.sql.engine.SqlException;
 import dev.varve.sql.engine.Texts;
@@ -8,7 +9,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,6 @@ import org.slf4j.LoggerFactory;
 final class Replies {
   private static final Logger LOG = LoggerFactory.getLogger(Replies.class);
   private static final int MAX_ERROR_LENGTH = 4000;
-  private static final int MAX_ROW_BYTES = 16 << 20;
 
   /** JDBC prepares such a statement anew, if the error names the routine that PostgreSQL's does. */
   private static final String STALE_STATEMENT = String.valueOf(SqlException.stale().getMessage());
@@ -142,7 +141,7 @@ final class Replies {
 
   /** Adds a row, and returns a view of its bytes. */
   ByteBuf row(
-      List<Engine.Column> columns, Message.Formats formats, @Nullable Object[] row, ZoneId zone) {
+      List<Engine.Column> columns, Message.Formats formats, @Nullable Object[] row, Zone zone) {
     int start = size();
     add(
         'D',
@@ -154,12 +153,8 @@ final class Replies {
               BinaryValues.write(columns.get(i).type(), value, out);
             } else {
               byte[] text =
-                  Message.withoutNul(Texts.format(columns.get(i).type(), value, zone))
-                      .getBytes(StandardCharsets.UTF_8);
+                  Texts.format(columns.get(i).type(), value, zone).getBytes(StandardCharsets.UTF_8);
               out.writeInt(text.length).writeBytes(text);
-            }
-            if (out.writerIndex() - start > MAX_ROW_BYTES) {
-              throw new SqlException("54000", "a row may have at most " + MAX_ROW_BYTES + " bytes");
             }
           }
         });

@@ -2,10 +2,11 @@ package dev.varve.sql.wire;
 
 import dev.varve.model.Coercion;
 import dev.varve.model.VarveException;
+import dev.varve.query.value.TimeZones;
+import dev.varve.query.value.Zone;
 import dev.varve.sql.engine.SqlException;
 import java.time.DateTimeException;
 import java.time.Duration;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -124,15 +125,17 @@ enum Setting {
   }
 
   /** Takes a checked value. As in POSIX, GMT+5 lies to the west, where Java's lies to the east. */
-  static ZoneId zone(String name) {
+  static Zone zone(String name, TimeZones version) {
     Matcher posix = POSIX_ZONE.matcher(name);
     if (!posix.matches()) {
-      return ZoneId.of(name);
+      return new Zone(version, version.zone(name));
     }
     int east = posix.group(1).equals("-") ? 1 : -1;
-    return ZoneOffset.ofHoursMinutes(
-        east * Integer.parseInt(posix.group(2)),
-        posix.group(3) == null ? 0 : east * Integer.parseInt(posix.group(3)));
+    ZoneOffset offset =
+        ZoneOffset.ofHoursMinutes(
+            east * Integer.parseInt(posix.group(2)),
+            posix.group(3) == null ? 0 : east * Integer.parseInt(posix.group(3)));
+    return new Zone(version, version.zone(offset.getId()));
   }
 
   /** Takes a checked value. */
@@ -144,11 +147,11 @@ enum Setting {
     String name =
         POSIX_ZONE.matcher(value).matches()
             ? value
-            : ZoneId.getAvailableZoneIds().stream()
+            : Zone.UTC.version().regions.getAvailableIDs().stream()
                 .filter(value::equalsIgnoreCase)
                 .findFirst()
                 .orElseThrow(() -> VarveException.invalid("name a zone, such as Europe/Paris"));
-    var _ = zone(name);
+    var _ = zone(name, Zone.UTC.version());
     return name;
   }
 

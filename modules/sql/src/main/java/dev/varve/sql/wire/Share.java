@@ -1,7 +1,7 @@
 package dev.varve.sql.wire;
 
+import dev.varve.runtime.HeapPool;
 import dev.varve.sql.engine.SqlException;
-import java.util.concurrent.Semaphore;
 
 /**
  * A connection's share of a budget of memory. A little is its own, so others cannot shut it out.
@@ -13,11 +13,11 @@ final class Share {
   private static final int HEAP_PER_WORD = 200;
   private static final int HEAP_PER_BYTE = 6;
 
-  private final Semaphore budget;
+  private final HeapPool budget;
   private final int ownBytes;
   private int bytes;
 
-  Share(Semaphore budget, int ownBytes) {
+  Share(HeapPool budget, int ownBytes) {
     this.budget = budget;
     this.ownBytes = ownBytes;
   }
@@ -34,9 +34,7 @@ final class Share {
   /** Takes more, or throws. A negative number gives back. */
   void add(int more) {
     int borrowed = Math.max(ownBytes, bytes + more) - Math.max(ownBytes, bytes);
-    if (borrowed <= 0) {
-      budget.release(-borrowed);
-    } else if (!budget.tryAcquire(borrowed)) {
+    if (borrowed != 0 && !budget.tryAcquire(borrowed)) {
       throw new SqlException("53200", "this peer holds too many large statements: try again");
     }
     bytes += more;

@@ -4,6 +4,8 @@ import dev.varve.api.Connection;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Address;
+import dev.varve.runtime.HeapBudget;
+import dev.varve.runtime.HeapPool;
 import dev.varve.runtime.Metrics;
 import dev.varve.server.Server;
 import dev.varve.server.auth.Authenticator;
@@ -29,7 +31,6 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 
@@ -63,10 +64,10 @@ public final class SqlServer implements AutoCloseable {
   final Lobby lobby = new Lobby(LOBBY_BYTES);
 
   /** What all prepared statements and portals may hold of their clients' messages. */
-  final Semaphore keptBytes = new Semaphore(MAX_KEPT_BYTES);
+  final HeapPool keptBytes = new HeapPool(HeapBudget.PROCESS, MAX_KEPT_BYTES);
 
   /** What all messages that are being answered may take, to parse and to send wide rows. */
-  final Semaphore workingBytes = new Semaphore(MAX_WORKING_BYTES);
+  final HeapPool workingBytes = new HeapPool(HeapBudget.PROCESS, MAX_WORKING_BYTES);
 
   /** By the key that cancels. They join on the one network thread. */
   private final Map<Long, Conversation> conversations = new ConcurrentHashMap<>();

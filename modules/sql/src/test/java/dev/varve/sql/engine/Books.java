@@ -2,12 +2,12 @@ package dev.varve.sql.engine;
 
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
+import dev.varve.query.value.Zone;
 import dev.varve.sql.engine.Engine.Column;
 import dev.varve.sql.engine.Engine.Context;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 
 /** Claims with awkward values, and ways to ask about them. */
 final class Books {
-  static final ZoneId ZONE = ZoneId.of("America/New_York");
+  static final Zone ZONE = Zone.UTC.named("America/New_York");
 
   private Books() {}
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.varve.api.Connection;
 import dev.varve.node.Embedded;
+import dev.varve.runtime.HeapBudget;
 import dev.varve.sql.engine.Engine.Context;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,7 +27,7 @@ class RefusalsTest {
   private static final String MANY = " FROM generate_series(1, 2000000000) g";
 
   @AutoClose private final Connection varve;
-  private final Engine engine = new Engine(new Memory(16 << 20));
+  private final Engine engine = new Engine(new Memory(HeapBudget.PROCESS, 16 << 20));
   private Duration limit = Duration.ofMinutes(1);
 
   RefusalsTest(@TempDir Path dir) {
@@ -160,6 +162,45 @@ class RefusalsTest {
   }
 
   @Test
+  void whatScansHoldIsCounted() {
+    for (int i = 0; i < 12; i++) {
+      varve.transact("[" + Books.attribute("form/part" + i, "string", "") + "]");
+      varve.transact(List.of(Map.of("form/part" + i, "x".repeat(300_000))));
+    }
+    varve.transact(
+        "["
+            + Books.attribute("note/body", "string", "")
+            + Books.attribute("k/n", "long", "many")
+            + "]");
+    varve.transact(List.of(Map.of("note/body", "x".repeat(300_000))));
+    varve.transact(List.of(Map.of("k/n", IntStream.range(0, 60_000).boxed().toList())));
+    String joins =
+        IntStream.range(1, 12)
+            .mapToObj(i -> " JOIN note n" + i + " ON n" + i + "._id = n0._id")
+            .collect(Collectors.joining());
+    refuses(
+        "53200",
+        "SELECT count(*) FROM form",
+        "SELECT count(*) FROM note n0" + joins,
+        "SELECT count(*) FROM k_n FOR SYSTEM_TIME ALL");
+    assertThat(ask("SELECT length(body) FROM note")).containsExactly("300000");
+  }
+
+  @Test
+  void statementsTakeTheirMemoryFromTheProcesssBudget() {
+    HeapBudget budget = new HeapBudget(16 << 20);
+    var query =
+        new Engine(new Memory(budget, 16 << 20))
+            .prepare(context(), "SELECT g FROM generate_series(1, 50000) g", List.of());
+    try (HeapBudget.Account others = budget.open()) {
+      others.hold("reads", 10 << 20);
+      assertThat(catchThrowableOfType(SqlException.class, () -> query.run(context(), List.of())))
+          .hasMessageContaining("try again");
+    }
+    assertThat(Books.rows(query, context())).hasSize(50_000);
+  }
+
+  @Test
   void aSlidingFrameCostsTheSameHoweverWideItIs() {
     String sums = "SELECT sum(g / 2::float8) OVER (ORDER BY g ROWS 9999 PRECEDING) s";
     assertThat(ask("SELECT max(s) FROM (" + sums + " FROM generate_series(1, 12000) g) t"))
@@ -192,7 +233,7 @@ class RefusalsTest {
   /** Each is refused at its limit, and not some multiple of it later. */
   @Test
   void aLongListOfConstantsEndsAtTheLimitToo() {
-    Engine roomy = new Engine(new Memory(1L << 30));
+    Engine roomy = new Engine(new Memory(HeapBudget.PROCESS, 1L << 30));
     String list = IntStream.range(1, 45_000).mapToObj(i -> ", " + i).collect(Collectors.joining());
     for (String sql :
         List.of(
@@ -215,7 +256,8 @@ class RefusalsTest {
     String sql =
         "SELECT 1 FROM db a, db b, db c, db d, db e, db f, db g WHERE a._id = b._id"
             + " AND a._id <> 1".repeat(15_000);
-    var query = new Engine(new Memory(1L << 30)).prepare(context(), sql, List.of());
+    var query =
+        new Engine(new Memory(HeapBudget.PROCESS, 1L << 30)).prepare(context(), sql, List.of());
     limit = Duration.ofSeconds(1);
     assertThat(catchThrowableOfType(SqlException.class, () -> query.run(context(), List.of())))
         .hasMessageContaining("statement timeout");

@@ -248,6 +248,21 @@ class ProtocolTest {
   }
 
   @Test
+  void aRowThatCannotBeSentFailsBeforeAnyIs(@TempDir Path dir) throws IOException {
+    try (TestPort own = new TestPort(dir);
+        RawClient client = RawClient.signedIn(own.server.port(), "abe")) {
+      own.varve.transact(List.of(Map.of("claim/number", "D\0")));
+      assertThat(client.query("SELECT repeat('x', 100000), number FROM claim ORDER BY 2"))
+          .isEqualTo("T E22021 ZI");
+      String wide = "repeat('€', CASE g WHEN 3 THEN 2000000 ELSE 50000 END)";
+      assertThat(
+              client.query(
+                  "SELECT %1$s, %1$s, %1$s FROM generate_series(1, 3) g".replace("%1$s", wide)))
+          .isEqualTo("T E54000 ZI");
+    }
+  }
+
+  @Test
   void aPaddedParameterIsRefused() throws SQLException {
     try (Connection abe = port.connect("abe");
         PreparedStatement query = abe.prepareStatement(RESERVE.replace("'C-1'", "?"))) {

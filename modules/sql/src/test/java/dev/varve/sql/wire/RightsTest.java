@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.server.route.Found;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.util.List;
@@ -183,6 +186,23 @@ class RightsTest {
         assertThat(found(port.logged().getLast()))
             .as(type)
             .containsAnyElementsOf(Found.hashesOf(4242L));
+      }
+    }
+  }
+
+  @Test
+  void theTimeLimitEndsTheWaitForALogThatHangs(@TempDir Path dir) throws Exception {
+    try (TestPort own = new TestPort(dir);
+        RawClient abe = RawClient.signedIn(own.server.port(), "abe")) {
+      abe.query(NUMBERS + "; SET statement_timeout = 20");
+      Path file = own.logFiles().getFirst();
+      Files.delete(file);
+      assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor()).isZero();
+      String replies = abe.query(NUMBERS);
+      // To open the pipe lets the log's write go on.
+      try (var _ = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+        Files.delete(file);
+        assertThat(replies).endsWith("E57014 ZI");
       }
     }
   }

@@ -136,12 +136,16 @@ final class TestPort implements AutoCloseable {
 
   List<String> logged() throws IOException {
     List<String> rows = new ArrayList<>();
-    try (Stream<Path> files = Files.walk(dir.resolve("reads"))) {
-      for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
-        rows.addAll(Files.readAllLines(file));
-      }
+    for (Path file : logFiles()) {
+      rows.addAll(Files.readAllLines(file));
     }
     return rows;
+  }
+
+  List<Path> logFiles() throws IOException {
+    try (Stream<Path> files = Files.walk(dir.resolve("reads"))) {
+      return files.filter(Files::isRegularFile).sorted().toList();
+    }
   }
 
   /** Runs a statement, and returns any rows as {@link #text}. */

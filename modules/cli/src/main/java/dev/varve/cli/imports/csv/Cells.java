@@ -5,12 +5,12 @@ import dev.varve.model.Instants;
 import dev.varve.model.Keyword;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
+import dev.varve.query.value.Zone;
 import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
@@ -56,7 +56,7 @@ final class Cells {
   private final @Nullable String noValue;
   private final boolean hasDecimalComma;
   private final @Nullable DateTimeFormatter dates;
-  private final @Nullable ZoneId zone;
+  private final @Nullable Zone zone;
 
   Cells(Mapping mapping) {
     String decimal = mapping.oneOf("decimal", ".", ",");
@@ -68,7 +68,7 @@ final class Cells {
     dates =
         mapping.parsed(
             "dates", Cells::dates, "a pattern of a day with a four-digit year, such as d/M/yyyy");
-    zone = mapping.parsed("zone", ZoneId::of, "a time zone, such as Europe/Berlin or UTC");
+    zone = mapping.parsed("zone", Zone.UTC::named, "a time zone, such as Europe/Berlin or UTC");
   }
 
   /** Returns null for no value. Each value has one form, which EDN carries unchanged. */
@@ -195,14 +195,14 @@ final class Cells {
       throw refusal(given, "has no offset, so give the mapping a \"zone\", such as \"UTC\"");
     }
     LocalDateTime time = LocalDateTime.ofInstant(Instants.parse(text + "Z"), ZoneOffset.UTC);
-    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(time);
-    if (offsets.size() != 1) {
+    List<Instant> instants = zone.instants(time);
+    if (instants.size() != 1) {
       throw refusal(
           given,
           "%s in %s, as the clocks changed: give it an offset"
-              .formatted(offsets.isEmpty() ? "never came" : "came twice", zone));
+              .formatted(instants.isEmpty() ? "never came" : "came twice", zone));
     }
-    return (Instant) Coercion.to(ValueType.INSTANT, time.toInstant(offsets.getFirst()));
+    return (Instant) Coercion.to(ValueType.INSTANT, instants.getFirst());
   }
 
   /** Rewrites the day with which a text starts. */

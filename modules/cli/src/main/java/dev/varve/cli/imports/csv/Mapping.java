@@ -102,7 +102,7 @@ public final class Mapping {
     String text = text(name);
     try {
       return text == null ? null : parser.apply(text);
-    } catch (IllegalArgumentException | DateTimeException e) {
+    } catch (IllegalArgumentException | DateTimeException | VarveException e) {
       throw invalid(name, Coercion.describe(text) + " is not " + wanted);
     }
   }

@@ -71,6 +71,7 @@ class CsvTest {
           instant | 2024-03-01 09:30:00.5+01  | {}                       | =2024-03-01T08:30:00.500Z}
           instant | 2024-03-01 09:30:00       | {}                       | has no offset
           instant | 2024-07-01 9:30           | {'zone': 'Europe/Paris'} | =2024-07-01T07:30:00Z}
+          instant | 2040-01-01 12:00          | {'zone': 'America/Edmonton'} | =2040-01-01T18:00:00Z}
           instant | 2024-10-27 02:30          | {'zone': 'Europe/Paris'} | came twice
           instant | 2024-03-31 02:30          | {'zone': 'Europe/Paris'} | never came
           instant | 2024-03-01 9:30 PM        | {'zone': 'UTC'}          | not an ISO-8601 instant
