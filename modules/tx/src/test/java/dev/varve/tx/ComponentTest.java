@@ -1,6 +1,7 @@
 package dev.varve.tx;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.model.BuiltIns;
 import dev.varve.model.ConflictException;
@@ -128,6 +129,30 @@ class ComponentTest {
     assertThat(ledger.refusal("[:db/unchangedSince 1048576 " + (ceasedT - 1) + "]"))
         .startsWith("changed");
     assertThat(ledger.tx("[:db/unchangedSince 1048576 " + ceasedT + "]")).isEmpty();
+  }
+
+  @Test
+  void unchangedSinceFollowsLinksAndNotFamilies() {
+    ledger.tx("{:db/id 1048576 :claim/notes [2097152 " + "{:note/body \"n\"}".repeat(20) + "]}");
+    ledger.tx("[:db/retract 1048576 :claim/notes 1048577]");
+    String guard = "[:db/unchangedSince 1048576 " + ledger.db().t() + "]";
+    ledger.tx("[:db/add 1048578 :note/body \"of a note that has left\"]");
+    assertThat(ledger.tx(guard)).isEmpty();
+
+    ledger.tx("[:db/add 2097152 :note/body \"of a part in another family\"]");
+    assertThat(ledger.conflict(guard).actual()).isEqualTo(ledger.db().t());
+    ledger.tx("[:db/add 1048590 :note/body \"of a note\"]");
+    assertThat(ledger.conflict(guard).actual()).isEqualTo(ledger.db().t());
+  }
+
+  @Test
+  void aGuardOnALargeClaimHoldsLittleAndIsJudgedInOneTurn() {
+    ledger.tx("{:db/id 1048576 :claim/notes [" + "{:note/body \"n\"}".repeat(900) + "]}");
+    Ledger.Sent sent =
+        ledger.send("[:db/unchangedSince 1048576 " + ledger.db().t() + "]").rehearse();
+    assertThat(sent.plan.isHeavy()).isFalse();
+    ledger.tx("[:db/add 1049000 :note/body \"edited\"]");
+    assertThatThrownBy(() -> sent.turn(ledger.db())).hasMessageContaining("of entity 1049000");
   }
 
   @Test

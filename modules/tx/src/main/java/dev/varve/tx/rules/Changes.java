@@ -9,7 +9,6 @@ import dev.varve.model.ConstraintKind;
 import dev.varve.model.Datom;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
-import dev.varve.model.Scan;
 import dev.varve.model.Values;
 import dev.varve.tx.Declared.Rule;
 import dev.varve.tx.Limits;
@@ -21,7 +20,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,11 +44,6 @@ final class Changes {
   private final Limits.Tally tally = new Limits.Tally();
   private int counted;
 
-  /** The identity values of tempids, by root, once a check has needed them. */
-  private final Map<Integer, List<Scan>> identities = new HashMap<>();
-
-  private final Map<Integer, Long> lastComponentT = new HashMap<>();
-
   private Changes(Reads reads, Plan plan, Resolver resolver) {
     this.db = reads.db;
     this.reads = reads;
@@ -69,7 +62,7 @@ final class Changes {
     reads.guard.checkFields(
         plan, entity -> changes.existed(entity) ? resolver.id(entity) : Ids.NONE);
     plan.expects.forEach(changes::compare);
-    changes.checkUnchanged();
+    UnchangedChecks.check(reads, plan, resolver, changes::existed);
     changes.expand(minder);
     changes.reduce(composites);
     changes.retractions.checkNothingIsLeft(changes.net);
@@ -136,115 +129,6 @@ final class Changes {
               expected,
               actual);
     }
-  }
-
-  /** Takes the earliest t first, so that no entity need be looked at twice. */
-  private void checkUnchanged() {
-    List<Plan.UnchangedSince> checks = new ArrayList<>(plan.unchanged);
-    checks.sort(Comparator.comparingLong(Plan.UnchangedSince::t));
-    Set<Long> seen = new HashSet<>();
-    checks.forEach(check -> checkUnchanged(check, seen));
-  }
-
-  private void checkUnchanged(Plan.UnchangedSince check, Set<Long> seen) {
-    if (check.t() > db.t()) {
-      throw check.place().invalid("there is no transaction " + check.t() + " yet");
-    }
-    if (existed(check.entity())) {
-      reads.guard.checkWatched(resolver.id(check.entity()), check.place());
-    }
-    List<Scan> watched =
-        existed(check.entity())
-            ? withComponents(resolver.id(check.entity()), check.t(), seen).stream()
-                .map(e -> Scan.entity(e, Scan.ANY))
-                .toList()
-            : identities(check);
-    Datom last = null;
-    boolean hidesChange = false;
-    for (Scan scan : watched) {
-      for (Iterator<Datom> since = db.history(scan, check.t()); since.hasNext(); ) {
-        Datom datom = since.next();
-        if (!reads.guard.shows(datom)) {
-          hidesChange = true;
-        } else if (last == null || datom.t() > last.t()) {
-          last = datom;
-        }
-      }
-    }
-    if (last != null) {
-      throw check
-          .place()
-          .conflict(
-              ConflictException.Reason.CHANGED,
-              "transaction %s changed %s of entity %s after t = %s"
-                  .formatted(
-                      last.t(), db.schema().attributeOf(last.a()).ident(), last.e(), check.t()),
-              check.t(),
-              last.t());
-    }
-    if (hidesChange) {
-      throw reads.guard.hiddenChange(check.t(), check.place());
-    }
-  }
-
-  /**
-   * Returns the values by which an upsert found nothing. Its entity may have been deleted or
-   * renumbered since the check's t.
-   */
-  private List<Scan> identities(Plan.UnchangedSince check) {
-    if (identities.isEmpty()) {
-      for (Plan.Assert unique : plan.uniques) {
-        if (unique.upserts()) {
-          identities
-              .computeIfAbsent(resolver.root(unique.slot()), unused -> new ArrayList<>())
-              .add(Scan.value(unique.attribute().id(), resolver.value(unique.value())));
-        }
-      }
-    }
-    List<Scan> values = identities.get(resolver.root(check.entity().slot()));
-    if (values == null) {
-      throw check
-          .place()
-          .invalid(
-              "db/unchangedSince is asked of an entity that this transaction creates. An id is"
-                  + " written as a number");
-    }
-    return values;
-  }
-
-  /** Returns an entity and its components at any depth, leaving out those already seen. */
-  private List<Long> withComponents(long top, long sinceT, Set<Long> seen) {
-    List<Long> entities = new ArrayList<>();
-    if (seen.add(top)) {
-      entities.add(top);
-    }
-    for (int i = 0; i < entities.size(); i++) {
-      for (Datom fact : db.facts(entities.get(i))) {
-        if (holdsComponents(fact.a(), sinceT) && seen.add((Long) fact.v())) {
-          entities.add((Long) fact.v());
-        }
-      }
-      Limits.check("the number of components", entities.size(), Limits.FACTS);
-    }
-    return entities;
-  }
-
-  /** A sender may have read a part under an attribute that has since ceased to be a component's. */
-  private boolean holdsComponents(int a, long sinceT) {
-    Attribute attribute = db.schema().attributeOf(a);
-    return attribute.component()
-        || (attribute.isRef() && lastComponentT.computeIfAbsent(a, this::lastComponentT) > sinceT);
-  }
-
-  /** Returns the last transaction that made an attribute cease to be a component's, or 0. */
-  private long lastComponentT(int a) {
-    long last = 0;
-    Iterator<Datom> flags = db.history(Scan.entity(a, BuiltIns.IS_COMPONENT), 0);
-    while (flags.hasNext()) {
-      Datom flag = flags.next();
-      last = flag.v().equals(true) ? Math.max(last, flag.t()) : last;
-    }
-    return last;
   }
 
   private void expand(FunctionRunner minder) {
