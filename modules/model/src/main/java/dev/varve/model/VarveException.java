@@ -18,14 +18,18 @@ public sealed class VarveException extends RuntimeException permits ConflictExce
     this.code = code;
   }
 
-  private VarveException(String message) {
+  private VarveException(String message, ErrorCode code) {
     super(message, null, true, false);
-    code = ErrorCode.OVERLOADED;
+    this.code = code;
   }
 
   /** Returns a refusal with no stack trace, which would be most of what refusing costs. */
+  public static VarveException shed(ErrorCode code, String message) {
+    return new VarveException(message, code);
+  }
+
   public static VarveException shed(String message) {
-    return new VarveException(message);
+    return shed(ErrorCode.OVERLOADED, message);
   }
 
   public static VarveException invalid(String message) {

@@ -292,7 +292,7 @@ public final class Transactor implements AutoCloseable {
   }
 
   private VarveException standby() {
-    return new VarveException(
+    return VarveException.shed(
         ErrorCode.UNAVAILABLE, host.name() + " is not writing: " + whyStandby);
   }
 

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.varve.model.TxResult;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +77,73 @@ class BackPressureTest {
     }
 
     assertThat(lateWaits).filteredOn(wait -> wait.toMillis() < 3000).hasSizeGreaterThan(10);
+  }
+
+  @Test
+  void aBusyClaimHoldsUpNoOtherAndGetsNoOtherRefused() {
+    Rig rig = new Rig();
+    rig.a.commit("claims", "{:claim/number \"hot\" :claim/count 0} {:claim/number \"other\"}");
+    SlowIncrement.HOSTS.put("hot", rig.a.host);
+    List<CompletableFuture<TxResult>> others = new ArrayList<>();
+    for (int i = 0; i < 30; i++) {
+      for (int j = 0; j < 60; j++) {
+        rig.a.send("hot" + i + "-" + j, "[:test/slowIncrement \"hot\" 40]");
+      }
+      others.add(rig.a.send("other" + i, "{:claim/number \"other\" :claim/count " + i + "}"));
+      rig.run(300);
+      assertThat(others.getLast()).isCompleted();
+    }
+    assertThat(rig.log.frames()).hasSizeGreaterThan(30 + 9000 / 40 * 9 / 10);
+  }
+
+  @Test
+  void aBacklogIsNotPreparedFarAheadOfItsTurns() {
+    Rig rig = new Rig();
+    Set<Integer> prepared = new HashSet<>();
+    for (int i = 0; i < 2000; i++) {
+      int number = i;
+      rig.a.send("k" + i, slowInTurn(rig, 10, () -> prepared.add(number)));
+    }
+    rig.run(1000);
+    assertThat(prepared).hasSizeBetween(100, 600);
+  }
+
+  @Test
+  void atThreeTimesItsRateAWriterKeepsThatRateAndRefusesTheRestAtOnce() {
+    Rig rig = new Rig();
+    String twoMillis = slowInTurn(rig, 2, () -> {});
+    List<CompletableFuture<Long>> refusedAfterMs = new ArrayList<>();
+    List<CompletableFuture<TxResult>> replies = new ArrayList<>();
+    for (int ms = 0; ms < 8000; ms += 2) {
+      for (int i = 0; i < 3; i++) {
+        Duration sent = rig.world.elapsed();
+        CompletableFuture<TxResult> reply = rig.a.send("k" + ms + "-" + i, twoMillis);
+        if (ms >= 6000) {
+          replies.add(reply);
+          refusedAfterMs.add(
+              reply.handle(
+                  (saved, _) -> saved == null ? rig.world.elapsed().minus(sent).toMillis() : 0));
+        }
+      }
+      rig.run(2);
+    }
+    rig.run(1500);
+    assertThat(replies).allMatch(CompletableFuture::isDone);
+    assertThat(refusedAfterMs).allMatch(ms -> ms.join() < 100);
+    assertThat(replies)
+        .map(rig::outcome)
+        .filteredOn(outcome -> !outcome.equals("overloaded"))
+        .allMatch(outcome -> outcome.startsWith("t="))
+        .hasSizeGreaterThan(900);
+  }
+
+  /** Returns a call that takes so long, and has to run again in its turn. */
+  private static String slowInTurn(Rig rig, int millis, Runnable onRun) {
+    return Scripted.call(db -> {
+      onRun.run();
+      rig.a.host.await(rig.a.host.delay(Duration.ofMillis(millis)));
+      return List.of(Map.of("claim/count", db.t()));
+    });
   }
 
   @Test

@@ -26,13 +26,24 @@ public final class SlowWriterDetector {
 
   private static final long GOOD_BYTES_A_SECOND = 8 << 20;
 
+  /** So many refusals take about as long as one commit. */
+  private static final int REFUSALS_PER_ANSWER = 5;
+
   /** What the counters showed at some moment. */
   private record Totals(
-      long atNs, long served, long shed, long waitNs, long logWaitNs, long bytes, long logByteMs) {
+      long atNs,
+      long served,
+      long turnedAway,
+      long shed,
+      long waitNs,
+      long logWaitNs,
+      long bytes,
+      long logByteMs) {
     Totals minus(Totals earlier) {
       return new Totals(
           atNs - earlier.atNs,
           served - earlier.served,
+          turnedAway - earlier.turnedAway,
           shed - earlier.shed,
           waitNs - earlier.waitNs,
           logWaitNs - earlier.logWaitNs,
@@ -56,6 +67,7 @@ public final class SlowWriterDetector {
 
   private final LongSupplier nowNs;
   private final LongAdder served = new LongAdder();
+  private final LongAdder turnedAway = new LongAdder();
   private final LongAdder shed = new LongAdder();
   private final LongAdder waitNs = new LongAdder();
   private final LongAdder logWaitNs = new LongAdder();
@@ -66,11 +78,15 @@ public final class SlowWriterDetector {
   private final Deque<Totals> samples = new ArrayDeque<>();
   private Totals windowStart;
   private @Nullable Totals firstLate;
+  private long lateNs;
+
+  /** Only a load that it kept up with counts, since the rate at its limit varies by half. */
   private long bestRate;
 
   public SlowWriterDetector(LongSupplier nowNs) {
     this.nowNs = nowNs;
     this.windowStart = totals();
+    this.lateNs = windowStart.atNs - WINDOW_NS;
     samples.add(windowStart);
   }
 
@@ -83,15 +99,15 @@ public final class SlowWriterDetector {
     logByteMs.add(requestBytes * TimeUnit.NANOSECONDS.toMillis(forLogNs));
   }
 
-  /** Counts a request that was turned away because it had queued for too long. */
-  public void shed() {
-    shed.increment();
+  /** Counts a request that was refused as it came. A flood of those would slow any writer. */
+  public void turnedAway() {
+    turnedAway.increment();
   }
 
-  /** Counts one that queued until its caller's time was up, unless that was very short. */
+  /** Counts a request that queued until its caller's time was up, unless that was very short. */
   public void expired(long waitedNs) {
     if (waitedNs > LATE_NS) {
-      shed();
+      shed.increment();
     }
   }
 
@@ -108,15 +124,17 @@ public final class SlowWriterDetector {
       windowStart = samples.removeFirst();
     }
     Totals window = now.minus(windowStart);
-    long rate = window.served * SAMPLE_NS / Math.max(WINDOW_NS, window.atNs);
-    bestRate = Math.max(bestRate, rate);
+    long work = window.served + window.turnedAway / REFUSALS_PER_ANSWER;
+    long rate = work * SAMPLE_NS / Math.max(WINDOW_NS, window.atNs);
     if (latest.waitNs <= latest.served * LATE_NS && !latest.isShedding()) {
+      bestRate = now.atNs - lateNs < WINDOW_NS ? bestRate : Math.max(bestRate, rate);
       firstLate = null;
       return null;
     }
+    lateNs = now.atNs;
     firstLate = firstLate == null ? now : firstLate;
     return window.isCrowded() && now.atNs - firstLate.atNs >= WINDOW_NS
-        ? new Shortfall(rate, bestRate, 2 * window.logWaitNs > window.waitNs)
+        ? new Shortfall(rate, Math.max(rate, bestRate), 2 * window.logWaitNs > window.waitNs)
         : null;
   }
 
@@ -124,6 +142,7 @@ public final class SlowWriterDetector {
     return new Totals(
         nowNs.getAsLong(),
         served.sum(),
+        turnedAway.sum(),
         shed.sum(),
         waitNs.sum(),
         logWaitNs.sum(),

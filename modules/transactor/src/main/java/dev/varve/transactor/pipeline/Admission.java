@@ -1,15 +1,17 @@
 package dev.varve.transactor.pipeline;
 
-import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
+import dev.varve.tx.protocol.TxProtocol;
 
 /**
- * Decides which requests enter the pipeline, and when. Thread-safe.
+ * Decides which requests enter the pipeline, and when: by their bytes, and by the {@link Backlog}
+ * of those that are unanswered. Thread-safe.
  *
  * <p>Once novelty has half of its memory, requests are spaced out to a rate that would use up the
  * rest in {@link #HORIZON_NS}. The rate thus falls smoothly until it matches the indexer's. A
  * request that would wait too long is shed.
  */
+@SuppressWarnings("StaticAssignmentOfThrowable") // They have no stack traces.
 final class Admission {
   /** What is decided of one request. */
   sealed interface Verdict {}
@@ -23,6 +25,11 @@ final class Admission {
   /** There is no room even for that. */
   record Drop() implements Verdict {}
 
+  static final VarveException BEHIND = VarveException.shed(TxProtocol.WRITER_IS_BEHIND);
+
+  static final VarveException INDEXING_IS_BEHIND =
+      VarveException.shed("indexing has fallen behind: check that an indexer is running");
+
   private static final long HORIZON_NS = 8_000_000_000L;
   private static final long LONGEST_DELAY_NS = 1_000_000_000L;
 
@@ -31,44 +38,42 @@ final class Admission {
 
   private static final int MOST_SHED = 16_384;
 
+  final Backlog backlog;
   private final TransactorConfig config;
-  private long queuedBytes;
+  private volatile long queuedBytes;
   private int shed;
   private long nextTurnNs;
 
-  Admission(TransactorConfig config, long nowNs) {
+  Admission(TransactorConfig config, Backlog backlog, long nowNs) {
     this.config = config;
+    this.backlog = backlog;
     this.nextTurnNs = nowNs;
-  }
-
-  static VarveException indexingIsBehind() {
-    return new VarveException(
-        ErrorCode.OVERLOADED, "indexing has fallen behind: check that an indexer is running");
-  }
-
-  static VarveException writerIsBehind() {
-    return new VarveException(ErrorCode.OVERLOADED, "the transactor is behind with its requests");
   }
 
   /** Admits a call of an import, which waits for novelty by itself, or throws. */
   synchronized Admit admitLoad(long bytes) {
     if (isFull(bytes)) {
-      throw queueIsFull();
+      throw BEHIND;
     }
     queuedBytes += bytes;
     return new Admit(0, bytes);
   }
 
+  /** One that is admitted has joined {@link #backlog}. */
   synchronized Verdict admit(int requestBytes, long noveltyBytes, long limitBytes, long nowNs) {
     long bytes = (long) requestBytes + OVERHEAD_BYTES;
     long room = limitBytes - noveltyBytes;
     boolean paced = room < limitBytes / 2;
     long delayNs = paced ? Math.max(0, nextTurnNs - nowNs) : 0;
     if (room <= 0 || delayNs > LONGEST_DELAY_NS) {
-      return shed(indexingIsBehind());
+      return shed(INDEXING_IS_BEHIND);
     }
     if (isFull(bytes)) {
-      return shed(queueIsFull());
+      backlog.overflowed(nowNs);
+      return shed(BEHIND);
+    }
+    if (!backlog.join(nowNs)) {
+      return shed(BEHIND);
     }
     queuedBytes += bytes;
     long turnNs =
@@ -86,17 +91,12 @@ final class Admission {
     }
   }
 
-  synchronized long queuedBytes() {
+  long queuedBytes() {
     return queuedBytes;
   }
 
   private boolean isFull(long bytes) {
     return queuedBytes > 0 && queuedBytes + bytes > config.queuedBytes();
-  }
-
-  private VarveException queueIsFull() {
-    return new VarveException(
-        ErrorCode.OVERLOADED, "the transactor has " + queuedBytes + " bytes of requests waiting");
   }
 
   private Verdict shed(VarveException refusal) {

@@ -30,6 +30,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,9 @@ public final class Applier implements AutoCloseable {
   /** How many attempts share one hand-over to the committer, at most. */
   private static final int BURST = 32;
 
+  /** An attempt that finds more before it keeps its place in preparation, which so slows down. */
+  private static final int MOST_READY = 2 * BURST;
+
   /** Later slices are rehearsed without the transactions that wait, so those must be few. */
   private static final int SLICES_APPENDED_TOGETHER = 2;
 
@@ -97,11 +101,10 @@ public final class Applier implements AutoCloseable {
   private final Queue<ImportSession.Slice> slices = new ArrayDeque<>();
   private final AtomicBoolean drainIsDue = new AtomicBoolean();
   private final RecentChanges recent = new RecentChanges(RECENT_BITS);
-  private final VarveException behind = Admission.writerIsBehind();
+  private final AtomicInteger readyAttempts = new AtomicInteger();
   private Position position;
   private volatile long rulesT;
   private boolean broken;
-  private boolean overloaded;
   private long slicesDueNs;
   private volatile long lastTickNs;
 
@@ -154,10 +157,21 @@ public final class Applier implements AutoCloseable {
     return guard;
   }
 
-  void offer(Work work) {
-    if (work instanceof Attempt attempt) {
-      attempt.offeredNs = host.nowNs();
-    }
+  /** Returns when there is room for another to be prepared. */
+  CompletableFuture<Unit> offer(Attempt attempt) {
+    CompletableFuture<Unit> taken =
+        readyAttempts.incrementAndGet() > MOST_READY ? new CompletableFuture<>() : null;
+    attempt.taken = taken;
+    attempt.queuedNs = host.nowNs();
+    enqueue(attempt);
+    return taken == null ? Unit.done() : taken;
+  }
+
+  void offer(ImportSession.Slice slice) {
+    enqueue(slice);
+  }
+
+  private void enqueue(Work work) {
     ready.add(work);
     if (drainIsDue.compareAndSet(false, true)) {
       loop.execute(() -> guarded(() -> drain(false)));
@@ -246,9 +260,14 @@ public final class Applier implements AutoCloseable {
   private void drain(boolean mayBlock) {
     long startNs = host.nowNs();
     Group group = new Group(position);
+    List<CompletableFuture<Unit>> taken = new ArrayList<>();
     for (int left = BURST; left > 0 && !isFull(group) && !isOver(startNs); left--) {
       Work work = mayBlock || isQuick(ready.peek()) ? ready.poll() : null;
       if (work instanceof Attempt attempt) {
+        readyAttempts.decrementAndGet();
+        if (attempt.taken != null) {
+          taken.add(attempt.taken);
+        }
         take(attempt, group);
       } else if (work instanceof ImportSession.Slice slice) {
         slices.add(slice);
@@ -256,7 +275,7 @@ public final class Applier implements AutoCloseable {
         break;
       }
     }
-    overloaded &= !ready.isEmpty();
+    release(taken);
     if (mayBlock && nextSlice() != null && (ready.isEmpty() || host.nowNs() - slicesDueNs >= 0)) {
       // Those before it must not wait for it.
       commit(group);
@@ -324,7 +343,7 @@ public final class Applier implements AutoCloseable {
     return group;
   }
 
-  /** Lets the slices go on that wait for these. */
+  /** Lets the slices or preparations go on that wait for these. */
   private void release(List<CompletableFuture<Unit>> judged) {
     buffer.flush();
     List<CompletableFuture<Unit>> all = List.copyOf(judged);
@@ -338,21 +357,10 @@ public final class Applier implements AutoCloseable {
     }
   }
 
-  /**
-   * This stage may be slow, as under long transactions. A backlog whose senders have given up would
-   * then keep every new request waiting until its sender had given up too. Once that has happened,
-   * the queue is kept short until it empties.
-   */
-  private void refuseIfAbandoned(Attempt attempt) {
-    long limitNs = overloaded ? PreparationLimiter.OVERLOAD_NS : PreparationLimiter.ABANDONED_NS;
-    if (attempt.refusal == null && host.nowNs() - attempt.offeredNs > limitNs) {
-      attempt.refusal = behind;
-      overloaded = true;
-    }
-  }
-
   private void take(Attempt attempt, Group group) {
-    refuseIfAbandoned(attempt);
+    if (attempt.refusal == null && attempt.isAbandoned(host.nowNs())) {
+      attempt.refusal = Admission.BEHIND;
+    }
     CompletableFuture<TxResult> reply = attempt.reply;
     switch (attempt.saved == Ids.NONE
         ? turn(attempt, group.end)
@@ -375,6 +383,7 @@ public final class Applier implements AutoCloseable {
     }
     missed.end(attempt);
     attempt.judgedNs = OptionalLong.of(host.nowNs());
+    attempt.judged.complete(Unit.UNIT);
   }
 
   private Turn turn(Attempt attempt, Position after) {
@@ -592,7 +601,7 @@ public final class Applier implements AutoCloseable {
     long limit = config.noveltyBytes();
     long weight = frame.bytes().length + (long) frame.datomCount() * NOVELTY_BYTES_PER_DATOM;
     if (after.live() && held + weight > limit && held > limit / 4) {
-      throw Admission.indexingIsBehind();
+      throw Admission.INDEXING_IS_BEHIND;
     }
   }
 
@@ -607,7 +616,7 @@ public final class Applier implements AutoCloseable {
       throw refusal;
     }
     if (live.noveltyBytes() >= config.noveltyLimit(after)) {
-      throw Admission.indexingIsBehind();
+      throw Admission.INDEXING_IS_BEHIND;
     }
     Stamp stamp = new Stamp(attempt.author, after, host.wallMicros());
     Draft draft = attempt.lastDraft();

@@ -3,10 +3,12 @@ package dev.varve.transactor.pipeline;
 import dev.varve.model.Ids;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
+import dev.varve.runtime.Unit;
 import dev.varve.tx.Author;
 import dev.varve.tx.protocol.EncodedRequest;
 import dev.varve.tx.rules.Draft;
 import dev.varve.tx.rules.Plan;
+import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -23,6 +25,9 @@ public final class Attempt implements Applier.Work {
     /** Its key was refused after its caller had asked. */
     OVERTAKEN
   }
+
+  /** By then a sender with the default timeout is about to give up. */
+  static final long ABANDONED_NS = Duration.ofSeconds(4).toNanos();
 
   final EncodedRequest request;
 
@@ -81,8 +86,20 @@ public final class Attempt implements Applier.Work {
   /** The last moment at which a refusal would still reach its caller, if that is known. */
   OptionalLong refuseByNs = OptionalLong.empty();
 
-  /** When it joined the serial stage's queue. */
-  long offeredNs;
+  /** When it joined the queue that it is in. */
+  long queuedNs;
+
+  /** Completes once it needs no further turn. */
+  final CompletableFuture<Unit> judged = new CompletableFuture<>();
+
+  /** Completes once the serial stage takes it, if it found a long queue there. */
+  @Nullable CompletableFuture<Unit> taken;
+
+  /** Whether it came behind others that change its family, which no faster writer would mend. */
+  boolean waitedForFamily;
+
+  /** Where it is counted until it is answered. Guarded by this. */
+  private @Nullable Backlog backlog;
 
   /** Set if the request's body was let go. */
   private final OptionalLong keptDigest;
@@ -101,6 +118,39 @@ public final class Attempt implements Applier.Work {
     this.origin = new Origin.Numbered(0);
     this.refusal = refusal;
     this.keptDigest = OptionalLong.of(request.digest());
+  }
+
+  /**
+   * Tells whether its caller's time has run out in its present queue. Slow work goes on, since a
+   * resend waits for it.
+   */
+  boolean isAbandoned(long nowNs) {
+    long byNs = refuseByNs.orElse(nowNs);
+    return nowNs - queuedNs > ABANDONED_NS
+        || (nowNs - byNs > 0 && byNs - queuedNs > 0 && (plan == null || !plan.wasSlow()));
+  }
+
+  /** Starts to count it in a backlog that it has joined. */
+  synchronized void countIn(Backlog joined) {
+    backlog = joined;
+  }
+
+  /** Has it counted in another backlog from now on, or returns false if that one refuses it. */
+  synchronized boolean moveTo(Backlog next, long nowNs) {
+    if (backlog == null) {
+      return true;
+    }
+    boolean hasJoined = next.join(nowNs);
+    backlog.leave(true, nowNs);
+    backlog = hasJoined ? next : null;
+    return hasJoined;
+  }
+
+  synchronized void leaveBacklog(boolean wasServed, long nowNs) {
+    if (backlog != null) {
+      backlog.leave(wasServed, nowNs);
+      backlog = null;
+    }
   }
 
   @Nullable Draft lastDraft() {

@@ -285,13 +285,20 @@ final class ImportSession {
   }
 
   private CompletableFuture<Unit> step(Slice slice, Consumer<Slice> step) {
-    return stopped ? Unit.done() : preparation.spawn(slice.bytes, () -> step.accept(slice));
+    return stopped
+        ? Unit.done()
+        : preparation.spawn(
+            slice.bytes,
+            () -> {
+              step.accept(slice);
+              return Unit.UNIT;
+            });
   }
 
   private void fetch(Slice slice) {
     for (long startNs = host.nowNs(); !stopped && !hasRoom.getAsBoolean(); ) {
       if (host.nowNs() - startNs > ROOM_PATIENCE.toNanos()) {
-        throw Admission.indexingIsBehind();
+        throw Admission.INDEXING_IS_BEHIND;
       }
       host.await(host.delay(ROOM_POLL));
       slice.pass(Step.INDEXER);

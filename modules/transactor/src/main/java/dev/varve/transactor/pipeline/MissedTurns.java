@@ -54,6 +54,7 @@ final class MissedTurns {
 
   private static final long PATIENCE_NS = Duration.ofSeconds(3).toNanos();
   private static final int MOST_TURNS = 200;
+  private static final long OVERLOAD_NS = Duration.ofMillis(200).toNanos();
 
   private static final Duration LONGEST_WAIT = Duration.ofMillis(40);
 
@@ -119,14 +120,12 @@ final class MissedTurns {
         });
   }
 
-  /**
-   * As in the serial stage's queue, a line whose senders give up is kept short until it empties.
-   */
+  /** A line whose senders give up is kept short until it empties. */
   private void refuseIfAbandoned(long sentNs) {
-    long limitNs = isOverloaded ? PreparationLimiter.OVERLOAD_NS : PreparationLimiter.ABANDONED_NS;
+    long limitNs = isOverloaded ? OVERLOAD_NS : Attempt.ABANDONED_NS;
     if (host.nowNs() - sentNs > limitNs) {
       isOverloaded = true;
-      throw Admission.writerIsBehind();
+      throw VarveException.shed("the transactor is behind with requests that read much");
     }
   }
 

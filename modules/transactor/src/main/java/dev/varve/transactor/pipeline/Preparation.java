@@ -9,7 +9,6 @@ import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.NonBlockingAttempt;
-import dev.varve.runtime.Unit;
 import dev.varve.tx.Verdicts;
 import dev.varve.tx.rules.Draft;
 import dev.varve.tx.rules.Plan;
@@ -23,6 +22,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parallel stage: all that can be done for attempts on a database that is already out of date.
@@ -64,12 +64,7 @@ public final class Preparation {
     this.recent = recent;
   }
 
-  CompletableFuture<Unit> spawn(long requestBytes, Runnable work) {
-    Callable<Unit> task =
-        () -> {
-          work.run();
-          return Unit.UNIT;
-        };
+  <T> CompletableFuture<T> spawn(long requestBytes, Callable<T> task) {
     return requestBytes > HEAVY_BYTES ? host.spawnHeavy("prepare", task) : host.spawn(task);
   }
 
@@ -110,9 +105,8 @@ public final class Preparation {
     return prepared != null && prepared;
   }
 
-  /** Tells, from memory and without blocking, that no transaction has an attempt's key. */
-  boolean isCertainlyUnsaved(Attempt attempt) {
-    String key = attempt.request.key();
+  /** Tells, from memory and without blocking, that no transaction has a key. */
+  boolean isCertainlyUnsaved(@Nullable String key) {
     return key == null || rules.isCertainlyUnsaved(key);
   }
 

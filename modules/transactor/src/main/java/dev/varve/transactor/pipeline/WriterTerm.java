@@ -2,6 +2,7 @@ package dev.varve.transactor.pipeline;
 
 import dev.varve.model.ConflictException;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Ids;
 import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
@@ -31,6 +32,8 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +45,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Other attempts may overtake one another.
  */
-@SuppressWarnings("UndefinedEquals") // Replies are told apart by identity.
+// Replies are told apart by identity, and a stack trace would be much of what a refusal costs.
+@SuppressWarnings({"UndefinedEquals", "StaticAssignmentOfThrowable"})
 public final class WriterTerm {
   /** Enough to hide two round trips to storage at the highest rate. */
   private static final int PREPARED_AT_ONCE = 256;
@@ -55,6 +59,15 @@ public final class WriterTerm {
 
   /** What a refusal is given to reach its caller. */
   private static final long REPLY_NS = Duration.ofMillis(500).toNanos();
+
+  /** The refusals of so long share one question to the log. */
+  private static final Duration REFUSED_TOGETHER = Duration.ofMillis(10);
+
+  private static final VarveException CANNOT_FETCH =
+      VarveException.shed("the transactor is behind with reading what its requests need");
+
+  private static final VarveException TOO_BUSY_TO_LOOK =
+      Retries.unknown("the transactor is too busy to look for an earlier attempt");
 
   /** How long an importer that asks after a slow call waits to hear that it is still running. */
   private static final Duration LOAD_POLL = Duration.ofSeconds(5);
@@ -79,14 +92,17 @@ public final class WriterTerm {
   private final PreparationLimiter planning;
   private final PreparationLimiter fetching;
 
-  /** One serves all, since stack traces would be much of what a refusal costs. */
-  private final VarveException behind = Admission.writerIsBehind();
+  private final Backlog toFetch;
+  private final FamilyLines families;
 
   // Guarded by this.
   private final Map<CompletableFuture<?>, Function<String, VarveException>> unanswered =
       new LinkedHashMap<>();
   private final Map<String, Attempt> lastByKey = new HashMap<>();
   private boolean open = true;
+
+  /** What the latest refusals wait for, until the log is asked. */
+  private @Nullable CompletableFuture<Unit> confirmation;
 
   public WriterTerm(
       Host host,
@@ -103,12 +119,19 @@ public final class WriterTerm {
     this.host = host;
     this.epoch = epoch;
     this.borrowed = new BorrowedTime(host::nowNs);
-    this.planning =
-        new PreparationLimiter(
-            PREPARED_AT_ONCE, PREPARED_AT_ONCE, host::nowNs, isAlmostWarm, () -> false);
+    this.planning = new PreparationLimiter(() -> PREPARED_AT_ONCE, host::nowNs);
     this.fetching =
         new PreparationLimiter(
-            PREPARED_AT_ONCE, FETCHED_WHILE_WARMING, host::nowNs, isAlmostWarm, isCold);
+            () -> isAlmostWarm.getAsBoolean() ? FETCHED_WHILE_WARMING : PREPARED_AT_ONCE,
+            host::nowNs);
+    // A cold writer's overload will pass, and a request that waits meanwhile costs nothing.
+    LongSupplier keptNs =
+        () ->
+            isAlmostWarm.getAsBoolean()
+                ? Long.MAX_VALUE
+                : isCold.getAsBoolean() ? Backlog.LONG_NS : Backlog.SHORT_NS;
+    this.toFetch = new Backlog(2 * PREPARED_AT_ONCE, keptNs, host.nowNs());
+    this.families = new FamilyLines(host::nowNs, config.queuedBytes() / 4);
     this.live = live;
     this.preparation = new Preparation(host, live, rules, new Prefetcher(host, live), applier);
     this.retries = retries;
@@ -119,7 +142,9 @@ public final class WriterTerm {
     this.applier = applier;
     this.guard = applier.guard();
     this.tickets = guard.tickets;
-    this.admission = new Admission(config, host.nowNs());
+    this.admission =
+        new Admission(
+            config, new Backlog(2 * PREPARED_AT_ONCE, keptNs, host.nowNs()), host.nowNs());
     Metrics metrics = host.metrics();
     this.replyNs = metrics.timer("transactor_reply", "From a request's arrival to its answer");
     this.notAdmitted = metrics.counter("transactor_shed", "Requests that were not admitted");
@@ -173,7 +198,24 @@ public final class WriterTerm {
         number == null || isKeyless
             ? tickets.origin(offer.ticket(), offer.waitedNs())
             : new Origin.Numbered(number);
-    Attempt attempt = admit(offer.submit().encoded(), author, origin, sending, cleared);
+    EncodedRequest request = offer.submit().encoded();
+    Admission.Verdict verdict =
+        admission.admit(
+            request.body().length,
+            live.noveltyBytes(),
+            config.noveltyLimit(committer.committed()),
+            host.nowNs());
+    if (!(verdict instanceof Admission.Admit)) {
+      notAdmitted.increment();
+      detector.turnedAway();
+    }
+    if (verdict instanceof Admission.Shed shed && isNew(request.key())) {
+      CompletableFuture<TxProtocol.Answer> reply = new CompletableFuture<>();
+      reply.whenComplete((_, _) -> admission.release(shed));
+      refuse(reply, shed.refusal());
+      return reply;
+    }
+    Attempt attempt = admit(request, verdict, author, origin, sending, cleared);
     return attempt.released.handle((result, failure) ->
         failure == null
             ? new TxProtocol.Answer(tickets.issue(), result, null)
@@ -209,30 +251,57 @@ public final class WriterTerm {
     });
   }
 
+  /** Tells, from memory, that a key is neither in flight nor saved. */
+  private boolean isNew(@Nullable String key) {
+    synchronized (this) {
+      if (lastByKey.containsKey(key)) {
+        return false;
+      }
+    }
+    return preparation.isCertainlyUnsaved(key);
+  }
+
+  /** A successor may have saved the key, unless the log confirms that there is none. */
+  private void refuse(CompletableFuture<?> reply, VarveException refusal) {
+    confirmation()
+        .whenComplete((_, ended) ->
+            reply.completeExceptionally(ended == null ? refusal : Retries.unknown(stopped())));
+  }
+
+  /** It completes in a task of its own, so that refusals take no time from the last stage. */
+  private synchronized CompletableFuture<Unit> confirmation() {
+    if (confirmation == null) {
+      confirmation =
+          host.spawn(() -> {
+            host.await(host.delay(REFUSED_TOGETHER));
+            synchronized (this) {
+              confirmation = null;
+            }
+            host.await(sync());
+            return Unit.UNIT;
+          });
+    }
+    return confirmation;
+  }
+
   private Attempt admit(
       EncodedRequest request,
+      Admission.Verdict verdict,
       Author author,
       Origin origin,
       Sending sending,
       CompletableFuture<?> cleared) {
     long arrivedNs = host.nowNs();
     String key = request.key();
-    Admission.Verdict verdict =
-        admission.admit(
-            request.body().length,
-            live.noveltyBytes(),
-            config.noveltyLimit(committer.committed()),
-            arrivedNs);
-    if (!(verdict instanceof Admission.Admit)) {
-      notAdmitted.increment();
-    }
     Attempt attempt =
         switch (verdict) {
           case Admission.Admit _ -> new Attempt(request, author, origin);
           case Admission.Shed shed -> new Attempt(request, shed.refusal());
-          case Admission.Drop _ ->
-              throw Retries.unknown("the transactor is too busy to look for an earlier attempt");
+          case Admission.Drop _ -> throw TOO_BUSY_TO_LOOK;
         };
+    if (verdict instanceof Admission.Admit) {
+      attempt.countIn(admission.backlog);
+    }
     attempt.sending = sending;
     attempt.mayBeRefused = true;
     long leftNs = sending.leftNs();
@@ -262,10 +331,14 @@ public final class WriterTerm {
         attempt.reply.whenComplete((_, failure) -> {
           leave(attempt, key);
           admission.release(verdict);
+          boolean wasServed =
+              failure == null || VarveException.from(failure).code() != ErrorCode.OVERLOADED;
+          attempt.leaveBacklog(wasServed, host.nowNs());
+          attempt.judged.complete(Unit.UNIT);
           replyNs.accept(host.nowNs() - arrivedNs);
           slow.answered(attempt, arrivedNs);
           // Indexing that is behind would hold back any writer.
-          if (verdict instanceof Admission.Admit && delayNs == 0) {
+          if (verdict instanceof Admission.Admit && delayNs == 0 && !attempt.waitedForFamily) {
             count(attempt, failure, arrivedNs);
           }
         });
@@ -274,9 +347,7 @@ public final class WriterTerm {
 
   /** A refusal waits to be stored one batch at a time, which no faster link would mend. */
   private void count(Attempt answered, @Nullable Throwable failure, long arrivedNs) {
-    if (behind.equals(answered.refusal)) {
-      detector.shed();
-    } else if (behind.equals(failure)) {
+    if (Admission.BEHIND.equals(failure) || CANNOT_FETCH.equals(failure)) {
       detector.expired(host.nowNs() - arrivedNs);
     } else {
       long nowNs = host.nowNs();
@@ -492,8 +563,10 @@ public final class WriterTerm {
       return;
     }
     try {
-      if (!borrowed.run(() -> prepareHere(attempt))) {
-        pass(planning, attempt, () -> plan(attempt));
+      if (isShed(attempt)) {
+        fetch(attempt, true);
+      } else if (!borrowed.run(() -> prepareHere(attempt))) {
+        pass(planning, Admission.BEHIND, attempt, () -> plan(attempt));
       }
     } catch (RuntimeException | Error e) {
       failToPrepare(attempt, e);
@@ -515,81 +588,140 @@ public final class WriterTerm {
   }
 
   /** A request that needs nothing from storage does not wait behind those that do. */
-  private void plan(Attempt attempt) {
+  private CompletableFuture<Unit> plan(Attempt attempt) {
     attempt.startedNs = OptionalLong.of(host.nowNs());
     boolean isKnown = guard.isKnown(attempt);
     if (isKnown && preparation.planIfKnown(attempt)) {
-      rehearse(attempt);
-    } else {
-      pass(
-          fetching,
-          attempt,
-          () -> {
-            if (!isKnown && attempt.refusal == null) {
-              guard.refuseIfCopy(attempt);
-            }
-            preparation.fetch(List.of(attempt));
-            rehearse(attempt);
-          });
+      return lineUp(attempt);
     }
+    if (!attempt.moveTo(toFetch, host.nowNs())) {
+      shed(attempt, CANNOT_FETCH);
+    }
+    fetch(attempt, isKnown);
+    return Unit.done();
   }
 
-  private void rehearse(Attempt attempt) {
+  /** Takes whether the past refusals of its key need no look. */
+  private void fetch(Attempt attempt, boolean isKnown) {
+    pass(
+        fetching,
+        CANNOT_FETCH,
+        attempt,
+        () -> {
+          if (!isKnown && attempt.refusal == null) {
+            guard.refuseIfCopy(attempt);
+          }
+          preparation.fetch(List.of(attempt));
+          return lineUp(attempt);
+        });
+  }
+
+  /**
+   * Rehearses an attempt whose key has been looked up, now or behind the others that change its
+   * family.
+   */
+  private CompletableFuture<Unit> lineUp(Attempt attempt) {
+    long family =
+        attempt.plan == null || attempt.refusal != null || attempt.saved != Ids.NONE
+            ? -1
+            : attempt.plan.busiestFamily(applier.recent());
+    if (family >= 0
+        && !families.enter(family, attempt, () -> run(attempt, () -> rehearse(attempt)))) {
+      return Unit.done();
+    }
+    if (isShed(attempt) && attempt.saved == Ids.NONE) {
+      refuse(attempt.reply, Objects.requireNonNull(attempt.refusal));
+      return Unit.done();
+    }
+    return rehearse(attempt);
+  }
+
+  private CompletableFuture<Unit> rehearse(Attempt attempt) {
     preparation.rehearseAlone(attempt);
-    offerPrepared(attempt);
+    return offerPrepared(attempt);
   }
 
-  private void offerPrepared(Attempt attempt) {
+  private CompletableFuture<Unit> offerPrepared(Attempt attempt) {
     attempt.preparedNs = OptionalLong.of(host.nowNs());
     VarveException refusal = attempt.plan == null ? null : attempt.plan.refusal();
     if (refusal != null) {
       // An overrun counts, whatever has been written since.
       Preparation.failed(attempt, refusal);
     }
-    applier.offer(attempt);
+    return applier.offer(attempt);
   }
 
-  /** Runs a step that may block, in its turn. An attempt that has waited too long is refused. */
-  private void pass(PreparationLimiter turnstile, Attempt attempt, Runnable step) {
+  /** Runs a step in its turn. An attempt whose time is up before that gets the given refusal. */
+  private void pass(
+      PreparationLimiter turnstile,
+      VarveException late,
+      Attempt attempt,
+      Supplier<CompletableFuture<Unit>> step) {
+    if (refuseAtOnce(attempt)) {
+      return;
+    }
     AtomicBoolean isWaiting = new AtomicBoolean(true);
-    turnstile.enter(late -> {
+    attempt.queuedNs = host.nowNs();
+    turnstile.enter(() -> {
       if (!isWaiting.getAndSet(false)) {
         return Unit.done();
       }
-      if (late && attempt.refusal == null) {
-        notAdmitted.increment();
-        attempt.refusal = behind;
+      if (attempt.isAbandoned(host.nowNs())) {
+        shed(attempt, late);
       }
-      if (attempt.reply.isDone()) {
-        return Unit.done();
-      }
-      VarveException refusal = attempt.refusal;
-      if (refusal != null && isBackPressure(refusal, attempt)) {
-        // A successor may have saved its key, unless the log confirms that there is none.
-        committer.confirm(_ -> attempt.reply.completeExceptionally(refusal));
-        return Unit.done();
-      }
-      return preparation
-          .spawn(attempt.request.body().length, step)
-          .exceptionally(failure -> {
-            failToPrepare(attempt, failure);
-            return Unit.UNIT;
-          });
+      return run(attempt, step);
     });
     if (isWaiting.get()) {
-      attempt.refuseByNs.ifPresent(byNs -> refuseUnlessStarted(attempt, isWaiting, byNs));
+      attempt.refuseByNs.ifPresent(byNs -> refuseUnlessStarted(attempt, isWaiting, byNs, late));
     }
   }
 
+  /** Starts a step that may block, and returns when the next attempt may have its place. */
+  private CompletableFuture<Unit> run(Attempt attempt, Supplier<CompletableFuture<Unit>> step) {
+    if (attempt.reply.isDone() || refuseAtOnce(attempt)) {
+      return Unit.done();
+    }
+    return preparation
+        .spawn(attempt.request.body().length, step::get)
+        .thenCompose(room -> room)
+        .exceptionally(failure -> {
+          failToPrepare(attempt, failure);
+          return Unit.UNIT;
+        });
+  }
+
+  private void shed(Attempt attempt, VarveException refusal) {
+    if (attempt.refusal == null) {
+      notAdmitted.increment();
+      attempt.refusal = refusal;
+    }
+  }
+
+  /** Tells whether it has a refusal that says nothing of the database. */
+  private static boolean isShed(Attempt attempt) {
+    return attempt.refusal != null && attempt.refusal.code() == ErrorCode.OVERLOADED;
+  }
+
+  /** Refuses an attempt that is shed, unless its key has to be looked up. */
+  private boolean refuseAtOnce(Attempt attempt) {
+    boolean isRefused = isShed(attempt) && preparation.isCertainlyUnsaved(attempt.request.key());
+    if (isRefused) {
+      refuse(attempt.reply, Objects.requireNonNull(attempt.refusal));
+    }
+    return isRefused;
+  }
+
   /** A caller that hears nothing in time cannot know that nothing was saved. */
-  private void refuseUnlessStarted(Attempt attempt, AtomicBoolean isWaiting, long byNs) {
+  private void refuseUnlessStarted(
+      Attempt attempt, AtomicBoolean isWaiting, long byNs, VarveException late) {
     Timer timer =
         host.schedule(
             Duration.ofNanos(Math.max(0, byNs - host.nowNs())),
             () -> {
-              if (preparation.isCertainlyUnsaved(attempt) && isWaiting.getAndSet(false)) {
+              if (preparation.isCertainlyUnsaved(attempt.request.key())
+                  && isWaiting.getAndSet(false)) {
                 notAdmitted.increment();
-                committer.confirm(_ -> attempt.reply.completeExceptionally(behind));
+                refuse(attempt.reply, late);
               }
             });
     attempt.reply.whenComplete((_, _) -> timer.cancel());
@@ -600,11 +732,6 @@ public final class WriterTerm {
     applier.endIfBroken(e);
     attempt.reply.completeExceptionally(
         Retries.unknown("the transactor could not read from storage: " + e.getMessage()));
-  }
-
-  /** Tells whether a refusal says nothing of the database, and so needs no preparation. */
-  private boolean isBackPressure(VarveException refusal, Attempt attempt) {
-    return refusal.code() == ErrorCode.OVERLOADED && preparation.isCertainlyUnsaved(attempt);
   }
 
   private String stopped() {

@@ -241,6 +241,9 @@ public final class TxProtocol {
   public static final Rpc<LoadName, Awaited> AWAIT_LOAD =
       Rpc.restricted("tx.awaitLoad", LoadName.class, Awaited.class, Role.PEER);
 
+  /** What an {@code overloaded} says if any other write would have been refused too. */
+  public static final String WRITER_IS_BEHIND = "the transactor is behind with its requests";
+
   /** Commits a transaction, or returns the first reply to its key. */
   public static final Rpc<Sent, Answer> SEND =
       Rpc.restricted("tx.send", Sent.class, Answer.class, Role.PEER);

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -201,6 +202,39 @@ public final class Plan {
   /** Returns what applying it will throw, for any database at which it {@link #holdsAt holds}. */
   public @Nullable VarveException refusal() {
     return refusal;
+  }
+
+  /**
+   * Of the families that it is known to change, returns the one that has changed last, and so is
+   * likeliest to spoil its rehearsal. Returns -1 if there is none.
+   */
+  public long busiestFamily(RecentChanges recent) {
+    List<Ref> changed = new ArrayList<>(2);
+    subjects.stream().forEach(slot -> changed.add(refs.get(slot)));
+    retracts.forEach(gone -> changed.add(gone.entity()));
+    retractEntities.forEach(gone -> changed.add(gone.entity()));
+    LongStream upserted =
+        uniques.stream()
+            .filter(unique -> unique.plain() && unique.upserts())
+            .mapToLong(unique -> notes.holder(unique.attribute().id(), unique.value()));
+    return LongStream.concat(changed.stream().mapToLong(this::knownId), upserted)
+        .filter(e -> e != Ids.NONE && Ids.isOrdinary(e))
+        .map(Ids::family)
+        .reduce((x, y) ->
+            recent.lastT(RecentChanges.hashOfFamily(y))
+                    > recent.lastT(RecentChanges.hashOfFamily(x))
+                ? y
+                : x)
+        .orElse(-1);
+  }
+
+  private long knownId(Ref ref) {
+    return switch (ref) {
+      case Ref.Id id -> id.e();
+      case Ref.Lookup lookup when Ref.within(lookup.value()).isEmpty() ->
+          notes.holder(lookup.attribute().id(), lookup.value());
+      default -> Ids.NONE;
+    };
   }
 
   /** Tells whether it needs the room that only one request at a time may have. */

@@ -55,6 +55,11 @@ final class Reads {
       }
     }
 
+    /** Returns who was found to hold a value, or {@link Ids#NONE}. */
+    long holder(int a, Object v) {
+      return holders.getOrDefault(new UniqueValue(a, v), Ids.NONE);
+    }
+
     /** Returns the {@link RecentChanges} hashes of their subjects. */
     int[] hashes() {
       int[] hashes = new int[holders.size() + facts.size() + unkept.size() + nextMembers.size()];
