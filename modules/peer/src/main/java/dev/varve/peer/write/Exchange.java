@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +81,7 @@ final class Exchange<R> {
 
   private long refutedNs;
   private String lastFailure = "no transactor answered";
+  private @Nullable Supplier<VarveException> ifNeverSent;
   private @Nullable Timer retry;
   private @Nullable Timer deadline;
 
@@ -120,6 +122,11 @@ final class Exchange<R> {
       giveUp(e.toString());
     }
     return answer;
+  }
+
+  /** Says what its caller hears if its time runs out before its first attempt. */
+  synchronized void ifNeverSent(Supplier<VarveException> failure) {
+    ifNeverSent = failure;
   }
 
   long waitedNs() {
@@ -283,6 +290,9 @@ final class Exchange<R> {
 
   private synchronized VarveException outOfTime() {
     decided = true;
+    if (attempts == 0 && ifNeverSent != null) {
+      return ifNeverSent.get();
+    }
     return mayBeSaved()
         ? unknownOutcome()
         : new VarveException(ErrorCode.UNAVAILABLE, "no transactor is writing: " + lastFailure);

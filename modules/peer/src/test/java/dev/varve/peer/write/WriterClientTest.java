@@ -18,10 +18,12 @@ import dev.varve.simhost.SimWorld;
 import dev.varve.tx.protocol.TxProtocol;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -216,6 +218,66 @@ class WriterClientTest {
 
     world.runFor(Duration.ofMillis(300));
     assertThat(writes).allMatch(write -> SAVED.equals(write.getNow(null)));
+  }
+
+  @Test
+  void aWriterThatIsBehindIsSentLittleMoreThanItSavesUntilItHasRoom() {
+    Queue<CompletableFuture<TxResult>> admitted = new ArrayDeque<>();
+    answer(
+        "a",
+        () -> {
+          if (admitted.size() == 100) {
+            return CompletableFuture.failedFuture(VarveException.shed(TxProtocol.WRITER_IS_BEHIND));
+          }
+          CompletableFuture<TxResult> reply = new CompletableFuture<>();
+          admitted.add(reply);
+          return reply;
+        },
+        true);
+    List<CompletableFuture<TxResult>> writes = new ArrayList<>();
+    for (int step = 0; step < 1000; step++) {
+      for (int i = 0; i < 10; i++) {
+        writes.add(client.transact(TxRequest.of(List.of()), null, Duration.ofSeconds(2)));
+      }
+      world.runFor(Duration.ofMillis(5));
+      admitted.remove().complete(SAVED);
+    }
+    assertThat(keys).hasSizeLessThan(1400);
+    assertThat(writes)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .hasSizeGreaterThan(5000)
+        .allMatch(
+            write -> VarveException.from(write.exceptionNow()).code() == ErrorCode.OVERLOADED);
+
+    for (int step = 0; step < 200; step++) {
+      world.runFor(Duration.ofMillis(5));
+      while (!admitted.isEmpty()) {
+        admitted.remove().complete(SAVED);
+      }
+    }
+    assertThat(writes).allMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  void aHeldWriteDoesNotCallItsCallersKeyUnsaved() {
+    answer(
+        "a",
+        () -> CompletableFuture.failedFuture(VarveException.shed(TxProtocol.WRITER_IS_BEHIND)),
+        true);
+    assertFails(ErrorCode.OVERLOADED);
+    TxRequest keyed = TxRequest.of(List.of()).withKey("k");
+    assertThatThrownBy(() -> world.await(client.transact(keyed, null, Duration.ofMillis(50))))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNKNOWN_OUTCOME);
+    assertThat(keys).hasSize(1);
+  }
+
+  @Test
+  void aRefusalOfOneWriteHoldsBackNoOther() {
+    answer("a", () -> refusal(ErrorCode.OVERLOADED), true);
+    for (int i = 0; i < 100; i++) {
+      assertFails(ErrorCode.OVERLOADED);
+    }
+    assertThat(world.elapsed()).isLessThan(Duration.ofSeconds(1));
   }
 
   @Test
