@@ -154,6 +154,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | [One rule for a slow source](one-rule-for-a-slow-source.md) | A blocking call under one watchdog, which rules for late calls proved needed, and noticing overload on full cores |
 | [A fault is not overload](a-fault-is-not-overload.md) | Telling them apart by the demand, a limit for each kind of read, and cold peers on 32 cores |
 | [Shedding by the wait](shedding-by-wait.md) | Why rates do not show overload, and a limit that cannot keep itself in force |
+| [Admission](admission.md) | One rule for a writer's backlogs, a line for each busy claim, and peers that hold back |
 | [Overload](overload.md#with-75-peers-on-32-cores) | Three times the load, on 32 cores |
 | [A cold writer catches up](cold-writer-catches-up.md) | Warm-ups wait, a cold write fetches less, and a backlog is held |
 | [Rights, tried again](rights-tried-again.md) | A second independent try: five bugs, their fixes tried, and what a policy costs |

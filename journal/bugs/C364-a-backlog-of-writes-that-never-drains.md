@@ -1,38 +1,27 @@
 # C364: a backlog of writes that never drains
 
-**It is open, and has no test.** It was seen once, and this is read from that run's logs, metrics and one profile.
-
 ## Found by
 
-The first attempt at 500 peers on 5 billion facts. 507 new peers started over 10 s late, and sent what was due at once, to a writer that had just restarted.
-Its host took 3 to 5 of its 8 cores. The standby shared its 8 with an indexer. Refused writes were sent again after 50 ms to 1 s.
+The first attempt at 500 peers on 5 billion facts. 507 new peers sent what was due at once, to a writer that had just restarted. A model that tested the limits of writes then repeated it on one machine.
 
 ## How it showed
 
-Writes had not recovered after three minutes, when the load was stopped. There were ten takeovers, and waits of over 20 s. For 40 s under 500 tx/s were saved, and mostly under 30.
-No loss or wrong answer was seen. A second attempt, whose load rose over two minutes, kept 3,000 tx/s.
+At full size, writes had not recovered after three minutes. There were ten takeovers, and one writer saved 3,000 requests a second while it turned away 10,000 to 21,000.
+On one machine, after an outage of 30 s, a writer saved 3 to 6% of its best rate, and its backlog grew. No loss or wrong answer was seen.
 
 ## Cause
 
-Three things fed each other.
+Refusing took the time that committing needed. A refusal waited behind the admitted requests, and was then a task of the stage that appends, whose queue had no bound. Peers sent all that they were given.
+Overload was also taken for a slow writer, and each takeover made it worse. Cold transactors, which were the first guess, were not needed.
 
-**Overload was taken for a faulty writer.** Four takeovers were because the writer was "behind its load", though its successor was no quicker. Two were because it was "out of peers' reach", each within 9 s of its own takeover.
-The other four followed a lapsed lease. In the profile, network threads waited up to 0.3 s for the lock of `PreparationLimiter`, which a task of the pool held. That would delay the answers to peers' hails, but it is not shown to have done so.
+## Fix
 
-**Each takeover made both transactors cold.** A deposed writer throws its current values away, and took 3 to 21 s to read its file again. Four takeovers went to such a standby, where a request then took 5 to 14 s to prepare.
-Epochs 4, 5 and 6 saved under 400 transactions each.
+A request is refused as it arrives, refusals are confirmed together, and a peer that was refused holds writes back. [Admission](../admission.md) has the design, what failed and what is left.
 
-**Refusing took the cores that committing needed.** One writer then lasted 68 s. It saved 2,600 to 3,500 tx/s, which is only what kept coming, and turned away 10,000 to 21,000 requests a second.
-Its threads stood in the run queue for two to five times as long as they ran. The log was idle: an append took about 30 ms, but for 20 s there were only 1.5 a second.
-The stage that appends also sends the answers, refusals included, and takes the locks of `Admission` and `WriterTerm` for each. The profile shows it waiting for both. So a full queue of 32 MB took 20 s, and its senders had by then sent it again.
+## Cost
 
-## What to try
+In an overload a saved write takes about 500 ms, and one that its peer holds fails only at its time limit. A refusal waits up to 10 ms more.
 
-- No takeover for slowness or reach while the standby is cold, or within a minute of the last.
-- Let a deposed writer keep its current values up to its last commit.
-- Send answers from outside the stage that appends, and turn a request away before it is decoded.
-- Bound the queue by the time that it takes, and not by bytes.
+## Tests
 
-## Until then
-
-Raise a large load gradually, as the second attempt did.
+`BackPressureTest`, `BacklogTest`, `SlowWriterDetectorTest`, `WriterClientTest` and `backlog_never_drains.py`.
