@@ -25,7 +25,7 @@ The same `restore --credentials-from` serves a disaster, a drill beside producti
 | Runs, or has folders that are not whole | Goes on, and says that writes may be missing |
 | Has no folders | Goes on, as after a disaster |
 
-If the folders end with the backup at the second look, the old cluster took no write in the downtime, and the fork loses no date. That needs the directory to be retired, or the very one that ran the nodes, since a cluster may have gone on without its copy.
+If the folders end with the backup at the second look, the old cluster took no write in the downtime, and the fork loses no date. That needs the directory to be retired, since a cluster may have gone on without its copy ([W371](bugs/W371-an-old-copy-vouched-for-lost-dates.md)).
 The folders also have the cluster's list of tokens. A step of `token sync` would do as well, but fails when a move is run again from the top.
 
 **Limit.** Across machines the operator copies the folders. One that was copied before its node stopped looks like one that was copied after.

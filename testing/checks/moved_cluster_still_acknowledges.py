@@ -29,6 +29,7 @@ def main() -> None:
         )
         db = re.search(r"VARVE_DB=([0-9a-f-]{36})", done.stdout + done.stderr)[1]
         again = cli("up", "--dir", old.folder, check=False)
+        found.control(again.returncode == 0 or "retired" in again.stderr, "only its retirement stops it", again.stderr)
         stale = None
         if again.returncode == 0:
             (peer,) = old.peers()

@@ -47,6 +47,9 @@ public final class Embedded {
   /** The file that names the database and its one storage node, whose folder is the directory. */
   public static final String CLUSTER_FILE = "embedded.json";
 
+  /** The file by which an operator says that a directory's database is never to run again. */
+  public static final String RETIRED_FILE = "retired";
+
   private static final String CREATED = "created";
   private static final Duration PAUSE = Duration.ofMillis(100);
 
@@ -158,6 +161,11 @@ public final class Embedded {
     if (Files.exists(directory.resolve("cluster.json"))) {
       throw VarveException.invalid(
           directory + " holds a cluster: start it with varve up, and use Varve.connect");
+    }
+    if (Files.isRegularFile(directory.resolve(RETIRED_FILE))) {
+      throw VarveException.invalid(
+          "this database is retired. If no new one has taken its place, delete "
+              + directory.resolve(RETIRED_FILE));
     }
     boolean begun = Files.exists(directory.resolve(CLUSTER_FILE));
     if (!begun && peerConfig.database() != null) {

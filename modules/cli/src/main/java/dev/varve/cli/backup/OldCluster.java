@@ -36,39 +36,47 @@ record OldCluster(boolean hasStoodStill, List<String> tokens) {
             .noneMatch(node -> Files.exists(dir.data(node.name())))) {
       return UNSEEN;
     }
-    try (Sources sources = new Sources()) {
-      StoppedSource folders;
-      Position end;
-      try {
-        Sources.checkStopped(dir);
-        folders = sources.folders(dir);
-        end = folders.acknowledged();
-      } catch (VarveException e) {
-        String doubt = "backup may lack writes of " + dir.root() + ": " + e.getMessage();
-        if (dir.isRetired()) {
-          throw refusal("the " + doubt, backup);
-        }
-        Console.note("The " + doubt);
-        return UNSEEN;
+    Folders folders;
+    try {
+      folders = Folders.of(dir);
+    } catch (VarveException | IOException | UncheckedIOException e) {
+      String doubt = "backup may lack writes of " + dir.root() + ": " + e.getMessage();
+      if (dir.isRetired()) {
+        throw refusal("the " + doubt, backup);
       }
-      long era = folders.catalog().root().database().era();
-      long savedEra = backup.catalog().root().database().era();
-      boolean level =
-          era == savedEra && end.t() == backup.lastT() && root(folders).equals(root(backup));
-      // An idle writer moves only the date on, and may have refused keys meanwhile.
-      if (dir.isRetired()
-          ? !level || end.isAfter(backup.acknowledged())
-          : era > savedEra || (era == savedEra && end.t() > backup.lastT())) {
-        throw refusal(
-            "%s ends at t = %d, and the backup at t = %d, which is not where that cluster stopped"
-                .formatted(dir.root(), end.t(), backup.lastT()),
-            backup);
+      Console.note("The " + doubt);
+      return UNSEEN;
+    }
+    long era = folders.era;
+    Position end = folders.end;
+    long savedEra = backup.catalog().root().database().era();
+    boolean level =
+        era == savedEra && end.t() == backup.lastT() && folders.root.equals(root(backup));
+    // An idle writer moves only the date on, and may have refused keys meanwhile.
+    if (dir.isRetired()
+        ? !level || end.isAfter(backup.acknowledged())
+        : era > savedEra || (era == savedEra && end.t() > backup.lastT())) {
+      throw refusal(
+          "%s ends at t = %d, and the backup at t = %d, which is not where that cluster stopped"
+              .formatted(dir.root(), end.t(), backup.lastT()),
+          backup);
+    }
+    // Folders that end with the backup may be an old copy, so they alone prove nothing.
+    return new OldCluster(dir.isRetired() && !folders.areACopy, folders.tokens);
+  }
+
+  private record Folders(long era, Position end, Hash root, List<String> tokens, boolean areACopy) {
+    static Folders of(ClusterDir dir) throws IOException {
+      Sources.checkStopped(dir);
+      try (Sources sources = new Sources()) {
+        StoppedSource folders = sources.folders(dir);
+        return new Folders(
+            folders.catalog().root().database().era(),
+            folders.acknowledged(),
+            OldCluster.root(folders),
+            new AccessSeal(dir).accepted(folders::newest),
+            new Copies(dir).hasRunElsewhere());
       }
-      // The cluster may have gone on without a copy of its directory.
-      boolean isOwn = dir.isRetired() || new Copies(dir).isHome();
-      return new OldCluster(level && isOwn, new AccessSeal(dir).accepted(folders::newest));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 

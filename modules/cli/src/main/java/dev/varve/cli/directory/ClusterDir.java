@@ -209,7 +209,7 @@ public record ClusterDir(Path root) {
   }
 
   private Path retirement() {
-    return root.resolve("retired");
+    return root.resolve(Embedded.RETIRED_FILE);
   }
 
   public void retire(String name) throws IOException {

@@ -48,8 +48,13 @@ public record Copies(ClusterDir dir) {
   }
 
   /** Tells whether this is the very directory from which commands last started the nodes. */
-  public boolean isHome() throws IOException {
+  private boolean isHome() throws IOException {
     return dir.root().toRealPath().toString().equals(dir.setting(HOME));
+  }
+
+  /** Tells whether commands last started the nodes from another path. */
+  public boolean hasRunElsewhere() throws IOException {
+    return dir.setting(HOME) != null && !isHome();
   }
 
   /** Makes this the directory that runs the nodes, unless the one that it was copied from is. */
