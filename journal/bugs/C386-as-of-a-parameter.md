@@ -16,9 +16,11 @@ The statement was described at Parse, when its moment was unknown.
 
 Such a statement is prepared at each Bind, with its arguments. It is refused only if the client holds another description, and does not ask for the portal's.
 
+The first fix still failed for a client that describes the statement before it binds, since a renamed column is not in today's schema. Such a description now goes back to the latest schema that suits the statement.
+
 ## Cost
 
-Its errors come at Bind. A client that describes the statement and never the portal, as asyncpg does, still gets 0A000 where the columns differ from today's.
+Its errors come at Bind. A client that describes the statement and never the portal, as asyncpg does, still gets 0A000 where the columns differ from those described.
 
 ## Tests
 

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.h2.value.Value;
@@ -44,7 +45,11 @@ public final class Engine {
       Zone zone,
       Instant start,
       Duration limit,
-      UnaryOperator<String> setting) {}
+      UnaryOperator<String> setting) {
+    Context within(Duration left) {
+      return new Context(db, user, zone, start, left, setting);
+    }
+  }
 
   /** A column of an answer. */
   public record Column(String name, SqlType type) {}
@@ -73,36 +78,84 @@ public final class Engine {
    * Parses one statement, and refuses any but a query.
    *
    * @param declared the types of {@code $1} and on. One that is null or left out is inferred
-   * @param arguments with none, a table as of a parameter has the columns of the basis
+   * @param arguments with none, a table as of a parameter has the columns of the basis, or else
+   *     those of the latest schema that suits the statement
    */
   public Prepared prepare(
       Context context,
       String sql,
       List<@Nullable SqlType> declared,
       @Nullable Arguments arguments) {
-    return within(
-        context,
-        run -> {
-          try (run.memory) {
-            Query query = QueryParser.parse(sql);
-            List<@Nullable SqlType> known = declared;
-            if (mayLackTypes(sql, declared)) {
-              Translator inferring = new Translator(run, declared, arguments, true);
-              inferring.table(query, null);
-              known = inferring.parameters;
-            }
-            List<SqlType> types =
-                known.stream().map(type -> Objects.requireNonNullElse(type, SqlType.TEXT)).toList();
-            List<Column> columns =
-                new Translator(run, types, arguments, false).table(query, null).columns();
-            if (columns.stream().mapToLong(each -> each.name().length()).sum() > MAX_HEADING) {
-              throw new SqlException(
-                  "54000", "an answer's names may have " + MAX_HEADING + " characters in all");
-            }
-            return new Prepared(
-                this, sql, new SoftReference<>(query), types, columns, context.zone().version());
-          }
-        });
+    long startNs = System.nanoTime();
+    Assumption moment = new Assumption(context.db());
+    SqlException first = null;
+    while (true) {
+      try {
+        return within(
+            context.within(context.limit.minusNanos(System.nanoTime() - startNs)),
+            run -> describe(run, sql, declared, arguments, moment));
+      } catch (SqlException e) {
+        if (!e.state().startsWith("42")) {
+          throw e;
+        }
+        first = Objects.requireNonNullElse(first, e);
+        if (!moment.goBack()) {
+          throw first;
+        }
+      }
+    }
+  }
+
+  private Prepared describe(
+      Run run,
+      String sql,
+      List<@Nullable SqlType> declared,
+      @Nullable Arguments arguments,
+      Assumption moment) {
+    run.check();
+    run.unknownMoment = moment;
+    try (run.memory) {
+      Query query = QueryParser.parse(sql);
+      List<@Nullable SqlType> known = declared;
+      if (mayLackTypes(sql, declared)) {
+        Translator inferring = new Translator(run, declared, arguments, true);
+        inferring.table(query, null);
+        known = inferring.parameters;
+      }
+      List<SqlType> types =
+          known.stream().map(type -> Objects.requireNonNullElse(type, SqlType.TEXT)).toList();
+      List<Column> columns =
+          new Translator(run, types, arguments, false).table(query, null).columns();
+      if (columns.stream().mapToLong(each -> each.name().length()).sum() > MAX_HEADING) {
+        throw new SqlException(
+            "54000", "an answer's names may have " + MAX_HEADING + " characters in all");
+      }
+      return new Prepared(
+          this, sql, new SoftReference<>(query), types, columns, run.context.zone().version());
+    }
+  }
+
+  /** The moment that stands for a parameter with no value yet. A run checks what came of it. */
+  private static final class Assumption implements Supplier<Database> {
+    private Database db;
+    private boolean isUsed;
+
+    Assumption(Database db) {
+      this.db = db;
+    }
+
+    @Override
+    public Database get() {
+      isUsed = true;
+      return db;
+    }
+
+    /** Moves to the schema before, and tells whether that is worth a try. */
+    boolean goBack() {
+      long changed = isUsed ? Math.min(db.schema().t(), db.t()) : 0;
+      db = changed > 0 ? db.asOf(changed - 1) : db;
+      return changed > 0;
+    }
   }
 
   private static boolean mayLackTypes(String sql, List<@Nullable SqlType> declared) {

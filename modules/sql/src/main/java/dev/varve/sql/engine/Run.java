@@ -1,5 +1,6 @@
 package dev.varve.sql.engine;
 
+import dev.varve.api.Database;
 import dev.varve.query.value.Zone;
 import dev.varve.sql.engine.Engine.Context;
 import java.math.BigDecimal;
@@ -23,6 +24,9 @@ final class Run {
   final Memory.Account memory;
   final H2 h2 = new H2(this);
   final Casts casts = new Casts(this);
+
+  /** Gives the moment of a table as of a parameter that has no value yet. */
+  Supplier<Database> unknownMoment;
 
   private final long startNanos = System.nanoTime();
   private final long limitNanos;
@@ -64,6 +68,7 @@ final class Run {
   Run(Context context, Memory.Account memory) {
     this.context = context;
     this.memory = memory;
+    unknownMoment = context::db;
     limitNanos = TimeUnit.NANOSECONDS.convert(context.limit());
   }
 
@@ -72,7 +77,7 @@ final class Run {
     if (Thread.currentThread().isInterrupted()) {
       throw SqlException.cancelled();
     }
-    if ((++steps & 15) == 0 && System.nanoTime() - startNanos > limitNanos) {
+    if ((steps++ & 15) == 0 && System.nanoTime() - startNanos > limitNanos) {
       throw SqlException.timeout();
     }
   }

@@ -278,7 +278,7 @@ final class Translator {
         if (!isInferring && (arguments != null || parameters.isEmpty())) {
           throw new SqlException("22004", clause + " must not be NULL");
         }
-        yield db;
+        yield run.unknownMoment.get();
       }
     };
   }

@@ -40,6 +40,8 @@ record Message(char kind, ByteBuf body) {
   /** The OID of char(n). */
   static final int PADDED = 1042;
 
+  private static final int START_BYTES = 4 << 10;
+
   static SqlException violation(String message) {
     return new SqlException("08P01", message);
   }
@@ -70,6 +72,12 @@ record Message(char kind, ByteBuf body) {
     } catch (CharacterCodingException _) {
       throw new SqlException("22021", "the text is not valid UTF-8");
     }
+  }
+
+  /** Returns how a message with a statement begins, even if it is too large or is not UTF-8. */
+  String start() {
+    int length = kind == 'Q' || kind == 'P' ? Math.min(body.writerIndex(), START_BYTES) : 0;
+    return body.toString(0, length, StandardCharsets.ISO_8859_1);
   }
 
   int size() {

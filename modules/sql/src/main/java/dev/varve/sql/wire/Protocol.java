@@ -99,7 +99,7 @@ final class Protocol implements AutoCloseable {
       return true;
     } catch (RuntimeException e) {
       out.problem("ERROR", conversation.refusal(e));
-      Script.choices(inHand).forEach(transaction::refuse);
+      Script.choices(inHand.isEmpty() ? message.start() : inHand).forEach(transaction::refuse);
       transaction.fail();
       return false;
     } finally {

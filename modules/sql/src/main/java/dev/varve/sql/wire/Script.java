@@ -81,8 +81,7 @@ final class Script {
     List<Choice> choices = new ArrayList<>();
     for (int i = 0; i < all.size(); i++) {
       Tokens in = new Tokens(all.subList(i, all.size()));
-      boolean isFirst = i == 0 || all.get(i - 1).text().equals(";");
-      if ((isFirst && in.takes("set")) || in.takes("set_config", "(")) {
+      if (in.takes("set") || in.takes("set_config", "(")) {
         boolean isLocal = !in.takes("session") && in.takes("local");
         String name = in.peek(0).text() + (in.word(1).equals(".") ? "." + in.peek(2).text() : "");
         if (OF_BASIS.matcher(name).matches()) {

@@ -6,6 +6,7 @@ import static dev.varve.sql.wire.TestPort.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -29,6 +30,7 @@ class BasisTest {
           "SET varve.as_of = $1",
           "SET SESSION \"varve.as_of\" TO soon",
           "SET LOCAL varve.as_of = 2",
+          "BEGIN SET varve.as_of = 2",
           "SET varve.asof = 2",
           "SET as_of = 2",
           "SET varve.at_least = -1",
@@ -53,6 +55,10 @@ class BasisTest {
       assertThat(client.query("BEGIN; ROLLBACK;" + RESERVE)).as(set).endsWith(REFUSED);
       client.query("DISCARD ALL");
     }
+    client.send('Q', "/* Prüfung */ SET varve.as_of = 2\0".getBytes(StandardCharsets.ISO_8859_1));
+    assertThat(client.replies()).isEqualTo("E22021 ZI");
+    assertThat(client.query(RESERVE)).isEqualTo(REFUSED);
+    client.query("RESET ALL");
     client.query("-- SET varve.as_of = 2\nSELECT nothing");
     client.query("SET TIME ZONE 'nowhere'");
     assertThat(client.query(RESERVE)).contains("[99.00]");
@@ -115,9 +121,12 @@ class BasisTest {
         all.setLong(1, t);
         assertThat(text(all.executeQuery())).endsWith(t == added ? "|99.00|null" : "|north|10.50");
       }
+      assertThat(renamed.getMetaData().getColumnLabel(1)).isEqualTo("region");
       renamed.setLong(1, port.past);
       renamed.setString(2, "C-1");
       assertThat(text(renamed.executeQuery())).isEqualTo("north");
+      assertThat(refusal(() -> abe.prepareStatement("SELECT nothing" + from).getMetaData()))
+          .isEqualTo("42703");
       assertThat(refusal(() -> run(abe, "SELECT region FROM claim"))).isEqualTo("42703");
     }
   }
