@@ -65,8 +65,8 @@ final class RowWriter {
                   Scan.attribute(column.attribute.id()).entities(range.firstE(), range.lastE()))
               .map(scan -> db.history(scan, Extract.BEGINNING))
               .toList();
-      boolean isList = table.columns().getFirst().attribute.many();
-      new TableRows(scans, true, isList).forEachRemaining(row -> write(table, row));
+      TableRows.historyBesideLists(scans, table.isList())
+          .forEachRemaining(row -> write(table, row));
       flush(table);
     }
   }

@@ -15,7 +15,7 @@ import org.apache.parquet.schema.Types;
  * @param number its place among an extract's tables
  * @param columns in the order of their attributes' ids, as an entity's facts are
  */
-record Table(int number, String name, List<Column> columns, boolean isHistory) {
+record Table(int number, String name, List<Column> columns, boolean isList, boolean isHistory) {
   boolean hasNumbers() {
     return isHistory && SqlNames.startsTransactions(columns.getFirst().attribute);
   }

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -31,12 +32,20 @@ final class Tables {
   Tables(Schema schema, Schema earlier, Typing typing) {
     Map<Integer, SqlNames.Place> now = SqlNames.of(schema);
     Map<Integer, SqlNames.Place> before = SqlNames.of(earlier);
+    Map<Integer, SqlNames.Place> lists = SqlNames.listsOf(schema);
+    Set<SqlNames.Place> ofLists = Set.copyOf(lists.values());
     Map<String, Table> byName = new LinkedHashMap<>();
     Function<SqlNames.Place, Table> tableAt =
         place ->
             byName.computeIfAbsent(
                 place.table(),
-                name -> new Table(byName.size(), name, new ArrayList<>(), typing.hasHistory()));
+                name ->
+                    new Table(
+                        byName.size(),
+                        name,
+                        new ArrayList<>(),
+                        ofLists.contains(place),
+                        typing.hasHistory()));
     now.forEach((id, place) -> {
       Attribute attribute = schema.attributeOf(id);
       if (typing.hasHistory()
@@ -51,6 +60,11 @@ final class Tables {
       Table movedFrom = was.equals(place) ? null : tableAt.apply(was);
       slots.put(id, new Slot(table, table.columns().size(), attribute.many(), movedFrom));
       table.columns().add(new Column(place.column(), attribute, typing));
+      // One column cannot hold the several values that it may have had.
+      SqlNames.Place list = lists.get(id);
+      if (typing.hasHistory() && list != null && !attribute.many()) {
+        tableAt.apply(list).columns().add(new Column(list.column(), attribute, typing));
+      }
     });
     all = List.copyOf(byName.values());
     hasMoves = !now.entrySet().containsAll(before.entrySet());

@@ -118,6 +118,38 @@ JOIN '%<s/db_tx/*.parquet' tx ON tx.t = c._from_t ORDER BY c._from_t\
   }
 
   @Test
+  void aHistoryKeepsEveryValueOfAnAttributeThatWentFromManyToOne() throws Exception {
+    warehouse.transact(
+        "["
+            + Warehouse.attribute("claim/tag", "long", ":db/cardinality :db.cardinality/many")
+            + "]");
+    String tags = "[{:db/id %d :claim/tag 1} {:db/id \"c\" :claim/tag [7 8 9]}]".formatted(FIRST);
+    Long other = warehouse.open(varve -> varve.transact(tags)).tempids().get("c");
+    warehouse.transact(
+        "[[:db/add %d :claim/tag 2] [:db/retractEntity %d]]".formatted(FIRST, other),
+        "[[:db/retract %d :claim/tag 1]]".formatted(FIRST),
+        "[[:db/add :claim/tag :db/cardinality :db.cardinality/one]]",
+        "[[:db/add %d :claim/tag 3]]".formatted(FIRST));
+    Path folder =
+        warehouse
+            .extract(new Extract.Request(warehouse.books, null, null, null, Map.of(), null, true))
+            .path();
+
+    String rows = "SELECT %s, _from_t, _to_t FROM '%s/%s/*.parquet'";
+    assertThat(warehouse.sql(rows.formatted("text, tag", folder, "claim")))
+        .containsExactlyInAnyOrder(
+            "card|null|2|5",
+            "card|1|5|6",
+            "card|null|6|7",
+            "card|2|7|9",
+            "card|3|9|null",
+            "hail|null|2|null",
+            "null|null|5|6");
+    assertThat(warehouse.sql(rows.formatted("value", folder, "claim_tag")))
+        .containsExactlyInAnyOrder("1|5|7", "2|6|9", "3|9|null", "7|5|6", "8|5|6", "9|5|6");
+  }
+
+  @Test
   void aHistoryHasAFolderOfItsOwn() throws Exception {
     Extract.Request history =
         new Extract.Request(warehouse.books, null, null, null, Map.of(), null, true);

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Names tables and columns so that SQL, which ignores case, and file systems can tell them apart.
@@ -41,19 +42,32 @@ public final class SqlNames {
 
   /** Returns the place of each attribute, by its id. */
   public static NavigableMap<Integer, Place> of(Schema schema) {
+    return placesOf(schema, attribute -> true);
+  }
+
+  /** Returns the last table of its own of each attribute that has ever had many values. */
+  public static NavigableMap<Integer, Place> listsOf(Schema schema) {
+    return placesOf(schema, Attribute::many);
+  }
+
+  private static NavigableMap<Integer, Place> placesOf(Schema schema, Predicate<Attribute> counts) {
     NavigableMap<Integer, Place> places = new TreeMap<>();
     SqlNames tables = new SqlNames();
     Map<String, String> tableOf = new HashMap<>();
     Map<String, SqlNames> columnsOf = new HashMap<>();
     for (Attribute attribute : schema.attributeHistory()) {
       int id = attribute.id();
+      Place place;
       if (attribute.many()) {
-        places.put(id, new Place(tables.take(attribute.ident().text(), id, id), "value"));
+        place = new Place(tables.take(attribute.ident().text(), id, id), "value");
       } else {
         String table =
             tableOf.computeIfAbsent(group(attribute), name -> tables.take(name, name, id));
         SqlNames columns = columnsOf.computeIfAbsent(table, name -> new SqlNames(ID, T, DELETED));
-        places.put(id, new Place(table, columns.take(attribute.ident().name(), id, id)));
+        place = new Place(table, columns.take(attribute.ident().name(), id, id));
+      }
+      if (counts.test(attribute)) {
+        places.put(id, place);
       }
     }
     return places;

@@ -6,6 +6,7 @@ import dev.varve.model.Values;
 import dev.varve.model.VarveException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class TableRows implements Iterator<TableRows.Row> {
   private final List<Iterator<Datom>> scans;
   private final boolean isHistory;
   private final boolean isList;
+  private final boolean blanksSeveral;
   private final @Nullable Datom[] heads;
   private final Queue<Row> due = new ArrayDeque<>();
 
@@ -42,6 +44,9 @@ public final class TableRows implements Iterator<TableRows.Row> {
   private final @Nullable Datom[] held;
   private final Map<Object, Datom> listed = new LinkedHashMap<>();
 
+  /** The values of each column that has several, from when its attribute had many. */
+  private final Map<Integer, Map<Object, Datom>> several = new HashMap<>();
+
   /**
    * Each scan is of one attribute, in the order of AEVT.
    *
@@ -49,6 +54,20 @@ public final class TableRows implements Iterator<TableRows.Row> {
    * @param isList whether the table is of one attribute with many values
    */
   public TableRows(List<Iterator<Datom>> scans, boolean isHistory, boolean isList) {
+    this(scans, isHistory, isList, false);
+  }
+
+  /**
+   * Reads a history for a caller that has another place for the values of an attribute that once
+   * had many. A column is null while it has several, where other histories are refused.
+   */
+  public static TableRows historyBesideLists(List<Iterator<Datom>> scans, boolean isList) {
+    return new TableRows(scans, true, isList, true);
+  }
+
+  private TableRows(
+      List<Iterator<Datom>> scans, boolean isHistory, boolean isList, boolean blanksSeveral) {
+    this.blanksSeveral = blanksSeveral;
     this.scans = scans;
     this.isHistory = isHistory;
     this.isList = isList;
@@ -137,20 +156,38 @@ public final class TableRows implements Iterator<TableRows.Row> {
       for (Datom change = heads[column];
           change != null && change.e() == e && change.t() == t;
           change = heads[column]) {
-        // A transaction's retractions come before its assertions.
-        if (change.added() && held[column] != null) {
-          throw VarveException.invalid(
-              "entity %d had several values of attribute %d at t = %d, which one column of a history cannot hold. Read it as of a moment"
-                  .formatted(e, change.a(), t));
-        }
-        held[column] = change.added() ? change : null;
+        changeColumn(column, change);
         advance(column);
       }
     }
   }
 
+  /** A transaction's retractions come before its assertions. */
+  private void changeColumn(int column, Datom change) {
+    Datom sole = held[column];
+    if (change.added() && sole != null) {
+      if (!blanksSeveral) {
+        throw VarveException.invalid(
+            "entity %d had several values of attribute %d at t = %d, which one column of a history cannot hold. Read it as of a moment"
+                .formatted(change.e(), change.a(), change.t()));
+      }
+      several.put(column, new HashMap<>(Map.of(Values.key(sole.v()), sole)));
+    }
+    Map<Object, Datom> values = several.get(column);
+    if (values == null) {
+      held[column] = change.added() ? change : null;
+      return;
+    }
+    values.compute(Values.key(change.v()), (key, old) -> change.added() ? change : null);
+    held[column] = null;
+    if (values.size() == 1) {
+      held[column] = values.values().iterator().next();
+      several.remove(column);
+    }
+  }
+
   private void endRow(long toT) {
-    if (Arrays.stream(held).anyMatch(Objects::nonNull)) {
+    if (!several.isEmpty() || Arrays.stream(held).anyMatch(Objects::nonNull)) {
       due.add(new Row(entity, held.clone(), fromT, toT));
     }
   }
@@ -160,6 +197,7 @@ public final class TableRows implements Iterator<TableRows.Row> {
     listed.values().forEach(fact -> due.add(new Row(entity, new Datom[] {fact}, fact.t(), OPEN)));
     Arrays.fill(held, null);
     listed.clear();
+    several.clear();
     entity = Ids.NONE;
   }
 }
