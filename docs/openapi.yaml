@@ -661,6 +661,7 @@ components:
         peerLag: { type: integer, format: int64 }
         sqlPort: { type: integer }
         readsByWait: { $ref: "#/components/schemas/Waits" }
+        uptimeMs: { type: integer, format: int64, description: "When the node took these figures, by its own clock." }
         member: { type: boolean }
         voting: { type: boolean }
         misplacedSegments: { type: integer, format: int64 }
@@ -739,6 +740,7 @@ components:
         peerLag: { type: integer, format: int64 }
         sqlPort: { type: integer }
         readsByWait: { $ref: "#/components/schemas/Waits" }
+        uptimeMs: { type: integer, format: int64, description: "When the node took these figures, by its own clock." }
         member: { type: boolean }
         voting: { type: boolean }
         misplacedSegments: { type: integer, format: int64 }

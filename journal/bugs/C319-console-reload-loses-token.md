@@ -24,6 +24,7 @@ A second trial logged every event. A reload that fails and a tab that closes bot
 
 - Leaving the token at every `pagehide`, for any next load, would be simpler and should mend the offline case. But closing the browser looks the same, so S87 would be back.
 - A service worker could answer a failed reload with a page of its own, which would make it a reload that was cut short. That is the one fix seen that keeps S87. It was not built: it needs a policy of trusted types, which the console forbids, and stays in the browser.
+- A shared worker with `extendedLifetime` could hold the pad in memory. In a trial on Chromium 156 one outlived the error page, and the next load could be told from a new tab's by its `navigation.activation`, which is `replace`. But Chromium is documented to end such a worker after 30 s, which mends only a short outage. Under the tests' driver it lasted 130 s, so a test would pass where a user fails. A plain shared worker was gone after 0.5 s. The same trial saw no `navigate`, `navigateerror` or `dispose` event that tells a failed reload from a closing.
 - A pad in a cookie would expire by itself, but a provider's token can be longer than a cookie.
 
 ## Cost

@@ -8,6 +8,7 @@
  * @typedef {Fact & Stamp} Change
  * @typedef {{id: number, ident: string, type: string, many: boolean, unique: boolean,
  *   component: boolean, slots?: string[]}} Attribute
+ * @typedef {{edn?: boolean, patienceMs?: number, instant?: (text: string, tag: string) => unknown}} Options
  * @typedef {{t: number, db: string, attributes: Map<string, Attribute>}} Basis
  */
 
@@ -26,8 +27,9 @@ const ADVICE = {
   "lost-history": "This link is from before a restore. Find the record again, and type a date.",
   "not-ready": 'Try again in a few seconds, or type an earlier date or "now".',
   timeout: "Ask for less: add a clause that narrows a query, such as to one claim's number.",
-  "too-large": "Ask for less: add a clause that narrows a query, or compare two closer dates.",
+  "too-large": "Ask for less: add a clause that narrows a query.",
 };
+const COMPARING_ADVICE = { ...ADVICE, "too-large": "Ask for less: compare two closer dates." };
 
 /** @type {string | undefined} */
 let database;
@@ -51,21 +53,35 @@ export function policyApplies() {
   return filtered;
 }
 
-/** A peer's advice is for programs, so this replaces it. @param {string} code @param {string} message */
-function explain(code, message) {
+let reads = new AbortController();
+
+/**
+ * Hangs up on every call, which makes the peer stop working on it. Such a call never returns, so
+ * whatever waited for it asks for nothing more and draws nothing.
+ */
+export function endReads() {
+  reads.abort();
+  reads = new AbortController();
+}
+
+/**
+ * A peer's advice is for programs, so this replaces it.
+ * @param {string} code @param {string} message @param {Record<string, string>} advice
+ */
+function explain(code, message, advice) {
   const [, kept] = / is lost: .* ends at transaction (\d+)$/.exec(message) ?? [];
   if (code === "lost-history" && kept) {
     return `${message}. Every date between that transaction and the restore is lost. Type t${kept}, or a date after the restore.`;
   }
   const [cause] = message.split(". Discard the ids");
-  return Object.hasOwn(ADVICE, code) ? `${cause}. ${ADVICE[code]}` : message;
+  return Object.hasOwn(advice, code) ? `${cause}. ${advice[code]}` : message;
 }
 
 /** An error that the peer sent. */
 export class Refusal extends Error {
   /** @param {{code: string, message: string}} error */
-  constructor({ code, message }) {
-    super(explain(code, message));
+  constructor({ code, message }, advice = ADVICE) {
+    super(explain(code, message, advice));
     this.code = code;
   }
 }
@@ -99,11 +115,14 @@ export function parseToSend(text) {
 /**
  * Returns the body of a successful reply. A frozen peer keeps its connections open, so only a
  * limit on its silence shows that it has stopped.
+ * @template T
+ * @param {(body: Response) => Promise<T>} read
  * @param {string} path
  * @param {object} [body]
- * @param {{edn?: boolean, patienceMs?: number, instant?: (text: string, tag: string) => unknown}} options
+ * @param {Options} [options]
  */
-export async function send(path, body, { edn = false, patienceMs = PATIENCE_MS } = {}) {
+async function exchange(read, path, body, { edn = false, patienceMs = PATIENCE_MS } = {}) {
+  const ended = reads.signal;
   const silent = new AbortController();
   let timer = setTimeout(() => silent.abort(), patienceMs);
   const heard = new TransformStream({
@@ -122,32 +141,47 @@ export async function send(path, body, { edn = false, patienceMs = PATIENCE_MS }
     },
     body: body && JSON.stringify({ timeoutMs: TIMEOUT_MS, ...body }),
     cache: "no-store",
-    signal: silent.signal,
+    signal: AbortSignal.any([silent.signal, ended]),
   });
-  const silence = (/** @type {unknown} */ cause) => {
-    throw new Error("The peer that serves this page does not answer.", { cause });
-  };
-  const reply = await fetch(request).catch(silence);
+  /** @template R @param {Promise<R>} step */
+  const patiently = (step) =>
+    step
+      .catch((cause) => {
+        throw new Error("The peer that serves this page does not answer.", { cause });
+      })
+      .finally(() => ended.aborted && new Promise(() => {}));
+  const reply = await patiently(fetch(request));
   peerMs = Date.parse(reply.headers.get("Date") ?? "") || 0;
-  const content = await new Response(reply.body?.pipeThrough(heard)).blob().catch(silence);
+  const content = new Response(reply.body?.pipeThrough(heard));
+  /** @type {Promise<{value: T} | {refusal: string}>} */
+  const reading = reply.ok
+    ? read(content).then((value) => ({ value }))
+    : content.text().then((refusal) => ({ refusal }));
+  const answer = await patiently(reading);
   clearTimeout(timer);
   if (token() !== caller) {
     // An Error and no Refusal, which could sign the new caller out.
     throw new Error("This was asked for under an earlier sign-in.");
   }
-  if (!reply.ok) {
-    throw new Refusal((edn ? parseEdn : JSON.parse)(await content.text()).error);
+  if ("refusal" in answer) {
+    const { error } = (edn ? parseEdn : JSON.parse)(answer.refusal);
+    throw new Refusal(error, path === "v1/diff" ? COMPARING_ADVICE : ADVICE);
   }
-  return content;
+  return answer.value;
+}
+
+/** Returns a reply's bytes as they came. @param {string} path @param {object} [body] @param {Options} [options] */
+export function send(path, body, options) {
+  return exchange((reply) => reply.blob(), path, body, options);
 }
 
 /**
  * @param {string} path
  * @param {object} [body]
- * @param {Parameters<typeof send>[2]} options with `edn`, numbers come as numerals
+ * @param {Options} options with `edn`, numbers come as numerals
  */
 export async function call(path, body, options = {}) {
-  const text = await (await send(path, body, options)).text();
+  const text = await exchange((reply) => reply.text(), path, body, options);
   const reply = options.edn ? parseEdn(text, options.instant) : parseExactly(text, String);
   // A cursor overrules a later asOf.
   const asOf = body && "cursor" in body && "asOf" in body ? body.asOf : undefined;
@@ -211,8 +245,8 @@ export async function streamed(path, body, instant = String) {
  * @returns {Promise<any[]>}
  */
 export async function lines(path, body, instant = String) {
-  const reply = await send(path, body, { edn: true });
-  const all = parseEdn(`[${await reply.text()}]`, instant);
+  const text = await exchange((reply) => reply.text(), path, body, { edn: true });
+  const all = parseEdn(`[${text}]`, instant);
   if (!all.pop().end) {
     throw new Error("The answer was cut short. Try again.");
   }
@@ -224,7 +258,7 @@ export async function lines(path, body, instant = String) {
  * @template T
  * @param {string} path
  * @param {object} body
- * @param {Parameters<typeof send>[2]} [options]
+ * @param {Options} [options]
  * @returns {Promise<T[]>}
  */
 export async function allPages(path, body, options) {

@@ -10,9 +10,9 @@ import { plot } from "./plot.js";
  *   indexedT?: number, unindexedFacts?: number, active?: boolean, indexing?: boolean,
  *   peerLag?: number, member?: boolean, voting?: boolean, misplacedSegments?: number,
  *   zone?: string, segmentsInOneZone?: number, logInOneZone?: boolean,
- *   zoneLossStopsWrites?: boolean, readsByWait?: number[]}} Node
+ *   zoneLossStopsWrites?: boolean, readsByWait?: number[], uptimeMs?: number}} Node
  * @typedef {{ms: number, t?: number, rate?: number, unindexed?: number, lag?: number,
- *   reads?: number, wait?: number}} Sample
+ *   reads?: number, wait?: number, waitIsOver?: true}} Sample
  */
 
 const ONE_ZONE = "default";
@@ -38,10 +38,13 @@ export async function clusterPage(_, left) {
   let before = [];
   const [summary, plots, nodeTable] = [h("div"), h("div", { class: "plots" }), h("div")];
 
-  /** @param {Node[]} nodes */
-  function record(nodes) {
-    const [ms, last] = [performance.now(), samples.at(-1)];
-    const next = { ...sample(nodes, ms, last), ...reading(nodes, before, ms - (last?.ms ?? 0)) };
+  /** @param {Node[]} nodes @param {number} ms when they were asked */
+  function record(nodes, ms) {
+    const last = samples.at(-1);
+    const next = {
+      ...sample(nodes, ms, last, before),
+      ...reading(nodes, before, ms - (last?.ms ?? 0)),
+    };
     before = nodes;
     samples = [...samples.filter(({ ms }) => next.ms - ms < KEEP_MS), next];
     plots.replaceChildren(...PLOTS.map((kind) => figure(kind, samples)));
@@ -49,27 +52,23 @@ export async function clusterPage(_, left) {
   }
 
   async function poll() {
-    /** @type {{db: string, nodes: Node[]}} */
-    const { db, nodes } = await call("v1/cluster", undefined, { patienceMs: PATIENCE_MS });
-    record(nodes);
-    summary.replaceChildren(h("p", { class: "quiet" }, `Database ${db}`), verdict(nodes));
-  }
-
-  async function keepPolling() {
-    if (!left.aborted) {
-      await poll().catch((error) => {
-        if (error instanceof Refusal && error.code === "unauthorized" && !left.aborted) {
-          refresh();
-        }
-        record([]);
-        summary.replaceChildren(problem(error));
-      });
-      setTimeout(keepPolling, EVERY_MS);
+    const ms = performance.now();
+    try {
+      /** @type {{db: string, nodes: Node[]}} */
+      const { db, nodes } = await call("v1/cluster", undefined, { patienceMs: PATIENCE_MS });
+      record(nodes, ms);
+      summary.replaceChildren(h("p", { class: "quiet" }, `Database ${db}`), verdict(nodes));
+    } catch (error) {
+      if (error instanceof Refusal && error.code === "unauthorized") {
+        throw error;
+      }
+      record([], ms);
+      summary.replaceChildren(problem(error));
     }
+    setTimeout(() => left.aborted || poll().catch(refresh), EVERY_MS);
   }
 
   await poll();
-  setTimeout(keepPolling, EVERY_MS);
   return [h("h1", {}, "Cluster"), summary, plots, nodeTable];
 }
 
@@ -81,10 +80,21 @@ function writer(nodes) {
     .at(0);
 }
 
-/** @param {Node[]} nodes @param {number} ms @param {Sample} [last] @returns {Sample} */
-export function sample(nodes, ms, last) {
-  const { t, unindexedFacts } = writer(nodes) ?? {};
-  if (t === undefined) {
+/**
+ * Returns the time between two of a node's reports by its own clock, since a survey can be held up
+ * before or after the node counts. Nodes of 0.7.0 tell no time, nor do two writers share a clock.
+ * @param {Node} node @param {Node[]} before @param {number} surveysMs the time between the surveys
+ */
+function elapsedMs({ name, uptimeMs }, before, surveysMs) {
+  const ms = Number(uptimeMs) - Number(before.find((node) => node.name === name)?.uptimeMs);
+  return ms > 0 ? ms : surveysMs;
+}
+
+/** @param {Node[]} nodes @param {number} ms @param {Sample} [last] @param {Node[]} before @returns {Sample} */
+export function sample(nodes, ms, last, before = []) {
+  const writing = writer(nodes);
+  const t = writing?.t;
+  if (!writing || t === undefined) {
     return { ms };
   }
   // Peers inside applications are not listed, but whoever feeds them knows how far behind they are.
@@ -94,8 +104,11 @@ export function sample(nodes, ms, last) {
   return {
     ms,
     t,
-    rate: last?.t === undefined ? undefined : (Math.max(0, t - last.t) * 1000) / (ms - last.ms),
-    unindexed: unindexedFacts,
+    rate:
+      last?.t === undefined
+        ? undefined
+        : (Math.max(0, t - last.t) * 1000) / elapsedMs(writing, before, ms - last.ms),
+    unindexed: writing.unindexedFacts,
     lag: Math.max(0, ...lags),
   };
 }
@@ -103,25 +116,27 @@ export function sample(nodes, ms, last) {
 /**
  * Sums the reads between two surveys, of the peers that answered both and did not restart.
  * @param {Node[]} nodes @param {Node[]} before @param {number} ms
+ * @returns {Partial<Sample>}
  */
 export function reading(nodes, before, ms) {
-  const peers = nodes.flatMap(({ name, readsByWait }) => {
-    const then = before.find((node) => node.name === name)?.readsByWait;
-    const more = then && readsByWait?.map((count, i) => count - then[i]);
-    return more?.every((count) => count >= 0) ? [more] : [];
+  const peers = nodes.flatMap((node) => {
+    const then = before.find(({ name }) => name === node.name)?.readsByWait;
+    const more = then && node.readsByWait?.map((count, i) => count - then[i]);
+    return more?.every((count) => count >= 0) ? [{ more, ms: elapsedMs(node, before, ms) }] : [];
   });
   if (peers.length === 0) {
     return {};
   }
+  const sum = (/** @type {number[]} */ numbers) => numbers.reduce((a, b) => a + b);
   /** @param {number} buckets */
-  const within = (buckets) =>
-    peers.flatMap((more) => more.slice(0, buckets)).reduce((a, b) => a + b);
+  const within = (buckets) => sum(peers.flatMap(({ more }) => more.slice(0, buckets)));
   const total = within(Infinity);
-  const slowest = peers[0].findIndex((_, i) => within(i + 1) >= 0.99 * total);
-  return {
-    reads: (total * 1000) / ms,
-    wait: total === 0 ? undefined : FIRST_WAIT_MS * 2 ** slowest,
-  };
+  const slowest = peers[0].more.findIndex((_, i) => within(i + 1) >= 0.99 * total);
+  const reads = sum(peers.map(({ more, ms }) => (sum(more) * 1000) / ms));
+  // The last bucket has no upper bound.
+  return slowest === peers[0].more.length - 1
+    ? { reads, wait: FIRST_WAIT_MS * 2 ** (slowest - 1), waitIsOver: true }
+    : { reads, wait: total === 0 ? undefined : FIRST_WAIT_MS * 2 ** slowest };
 }
 
 /** Names the zones that are down, and those whose loss could lose data. @param {Node[]} nodes */
@@ -168,6 +183,7 @@ function figure([field, title, unit], samples) {
   const points = samples.map((sample) => ({ ms: sample.ms, value: sample[field] }));
   const last = points[points.length - 1];
   const minutes = Math.max(1, Math.ceil((last.ms - points[0].ms) / MINUTE_MS));
+  const isOver = field === "wait" && samples.at(-1)?.waitIsOver;
   return h(
     "figure",
     {},
@@ -178,9 +194,10 @@ function figure([field, title, unit], samples) {
       h(
         "strong",
         {},
+        isOver && "over ",
         (field === "wait" ? last.value?.toLocaleString("en") : number(last.value)) || "–",
       ),
-      h("small", {}, unit),
+      h("small", {}, isOver ? "ms, for more than 1 in 100 of those" : unit),
     ),
     plot(title, points, minutes * MINUTE_MS),
   );

@@ -18,6 +18,7 @@ const CONSTANT = /^\s*(true|false|#[A-Z/\d]+[!?]?)\s*$/i;
 export class Time {
   /** @param {string} instant @param {string} zone */
   constructor(instant, zone) {
+    this.instant = instant;
     this.text = formatWithOffset(instant, zone);
   }
 
@@ -58,7 +59,7 @@ function looksNumeric(text) {
 }
 
 /** @param {Numeral} numeral */
-function isTooLong({ text, exact }) {
+export function isTooLong({ text, exact }) {
   const digits = text.replace(/E.*|\D/gi, "").replace(/^0+|0+$/g, "");
   return exact && digits.length > SPREADSHEET_DIGITS;
 }

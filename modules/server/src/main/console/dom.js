@@ -3,7 +3,7 @@
 /**
  * @typedef {Node | string | number | false | null | undefined} Child
  * @typedef {Record<string, string | number | boolean | undefined | ((event: any) => void)>} Props
- * @typedef {(known: number, found: number) => void} Recount
+ * @typedef {(known: number, found: number, differs: boolean) => void} Recount
  */
 
 /**
@@ -116,31 +116,60 @@ export function table(kind, headings, items, row, marked = () => false) {
 }
 
 /**
+ * Tells whether a file's rows are other than a page's, in whatever order.
+ * @param {unknown[]} shown @param {unknown[]} found
+ * @param {boolean} whole whether the page has all rows
+ * @param {(key: string, value: unknown) => unknown} [replacer]
+ */
+export function differs(shown, found, whole, replacer) {
+  const missing = new Map();
+  for (const key of shown.map((row) => JSON.stringify(row, replacer))) {
+    missing.set(key, (missing.get(key) ?? 0) + 1);
+  }
+  for (let i = 0; i < found.length && missing.size > 0; i++) {
+    const key = JSON.stringify(found[i], replacer);
+    if (missing.get(key) > 1) {
+      missing.set(key, missing.get(key) - 1);
+    } else {
+      missing.delete(key);
+    }
+  }
+  return missing.size > 0 || (whole && found.length > shown.length);
+}
+
+/**
  * A button that saves a file, or says why it could not. The file is read under the newest rights,
- * which may not be the page's. So its reader tells `recount` how many rows the page knew of, and
- * how many it found.
+ * which may not be the page's. So its reader tells `recount` how many rows the page knew of, how
+ * many it found, and whether they differ.
  * @param {string} label
  * @param {string} fileName
- * @param {(recount: Recount) => Promise<Blob>} content
+ * @param {(recount: Recount, tell: (note: string) => void) => Promise<Blob>} content
  */
 export function saveButton(label, fileName, content) {
   const button = h("button", { type: "button", click: save }, label);
   const holder = h("span", { class: "save" }, button);
   /** @type {Recount} */
-  function recount(known, found) {
+  function recount(known, found, other) {
     const cause = "You may no longer see";
     if (found === 0 && known > 0) {
       throw new Error(`${cause} what this page shows, so no file was saved.`);
     }
     if (found < known) {
       holder.append(problem(`${cause} all that this page shows, so the file has less.`));
+    } else if (other) {
+      holder.append(
+        problem(
+          "The file differs from this page. It was read just now, and your rights or the time may have changed the answer.",
+        ),
+      );
     }
   }
+  const tell = (/** @type {string} */ note) => holder.append(h("p", { class: "notice" }, note));
   async function save() {
     button.disabled = true;
     holder.replaceChildren(button);
     try {
-      const href = URL.createObjectURL(await content(recount));
+      const href = URL.createObjectURL(await content(recount, tell));
       h("a", { href, download: fileName.replace(/[^\p{L}\p{N}._-]+/gu, "_") }).click();
       setTimeout(() => URL.revokeObjectURL(href), 60_000);
     } catch (error) {

@@ -1,7 +1,7 @@
 // Shows the page that the URL names.
 
 /** @import { Child } from "./dom.js" */
-import { policyApplies, Refusal } from "./api.js";
+import { endReads, newestBasis, policyApplies, Refusal } from "./api.js";
 import {
   askForCaller,
   caller,
@@ -32,7 +32,13 @@ import {
   token,
 } from "./token.js";
 
-/** @typedef {(params: Record<string, string>, left: AbortSignal) => Promise<Child[]>} Page */
+/**
+ * @callback Page
+ * @param {Record<string, string>} params
+ * @param {AbortSignal} left
+ * @param {(content: Child[]) => void} drawEarly shows something while the rest is read
+ * @returns {Promise<Child[]>}
+ */
 
 /** @type {Record<string, Page>} */
 const PAGES = {
@@ -59,7 +65,7 @@ const [header, main] = document.body.children;
 let visit = new AbortController();
 let shownTo = token();
 
-/** What had been typed and not sent when the zone changed, by field. @type {[string, string][]} */
+/** The fields whose text is to outlast a change of zone. @type {(HTMLInputElement | HTMLTextAreaElement)[]} */
 let drafts = [];
 
 /** @type {string[]} */
@@ -74,7 +80,7 @@ async function show() {
   if (token() !== shownTo) {
     forgetCaller();
   }
-  visit.abort();
+  leave();
   visit = new AbortController();
   const { signal } = visit;
   main.ariaBusy = "true";
@@ -83,16 +89,7 @@ async function show() {
   if (signal.aborted) {
     return;
   }
-  const focused = document.activeElement?.id;
-  header.replaceChildren(...menu(pageName()));
-  document.body.classList.toggle("not-admin", caller()?.admin === false);
-  main.replaceChildren(h("div", {}, content));
-  for (const [id, typed] of drafts.splice(0)) {
-    const field = document.getElementById(id);
-    if (field) {
-      Object.assign(field, { value: typed }).dispatchEvent(new Event("input"));
-    }
-  }
+  draw(content, h("div"));
   const pinned = main.querySelector(".pin")?.getAttribute("href");
   if (pinned) {
     history.replaceState(history.state, "", pinned);
@@ -102,16 +99,54 @@ async function show() {
     marked.scrollIntoView({ block: "center" });
   }
   main.ariaBusy = "false";
-  document.title = `${main.querySelector("h1")?.textContent ?? "Console"} · Varve`;
   const steps = main.querySelector(".steps");
   const step = steps?.querySelector("[aria-current]");
   if (steps && step instanceof HTMLElement) {
     steps.scrollTop = step.offsetTop - steps.clientHeight / 2;
   }
+  followArrows();
+  if (caller() && pageName() === "cluster") {
+    // That page cannot wait for a basis, and says itself what is wrong if there is none.
+    const applied = policyApplies();
+    await Promise.allSettled([newestBasis()]);
+    if (applied !== policyApplies()) {
+      header.replaceChildren(...menu(pageName()));
+    }
+  }
+}
+
+function leave() {
+  visit.abort();
+  endReads();
+}
+
+/** @param {Child[]} content @param {Element} holder */
+function draw(content, holder = main.querySelector(":scope > div") ?? h("div")) {
+  const focused = document.activeElement?.id;
+  // An element that stays is moved, which makes it forget how far it was scrolled.
+  const scrolled = [...main.querySelectorAll("textarea, aside")].map((one) => ({
+    one,
+    top: one.scrollTop,
+  }));
+  header.replaceChildren(...menu(pageName()));
+  document.body.classList.toggle("not-admin", caller()?.admin === false);
+  holder.replaceChildren(...h("div", {}, content).childNodes);
+  main.replaceChildren(holder);
+  for (const { one, top } of scrolled) {
+    one.scrollTop = top;
+  }
+  for (const draft of drafts.splice(0)) {
+    const field = document.getElementById(draft.id);
+    if (field && field !== draft) {
+      Object.assign(field, { value: draft.value }).dispatchEvent(
+        new Event("input", { bubbles: true }),
+      );
+    }
+  }
+  document.title = `${main.querySelector("h1")?.textContent ?? "Console"} · Varve`;
   if (focused) {
     document.getElementById(focused)?.focus({ preventScroll: true });
   }
-  followArrows();
 }
 
 /** @param {AbortSignal} left */
@@ -121,7 +156,7 @@ async function callersPage(left) {
     left.throwIfAborted();
     guardAddress();
   }
-  return PAGES[pageName()](here().params, left);
+  return PAGES[pageName()](here().params, left, draw);
 }
 
 function pageName() {
@@ -131,7 +166,7 @@ function pageName() {
 
 /** The next page may be long in coming, and the last person's must not stay until then. */
 function forgetCaller() {
-  visit.abort();
+  leave();
   shownTo = token();
   drafts = [];
   guardAddress();
@@ -233,9 +268,11 @@ function menu(current) {
 
 /** @param {string} name */
 function changeZone(name) {
+  // The address has "now" fixed as a number, which must not come into a field.
+  const pinned = main.querySelector(".pin") ? ["at", "from", "to"] : [];
   drafts = [...main.querySelectorAll("input"), ...main.querySelectorAll("textarea")]
-    .filter((field) => field.value !== field.defaultValue && field.type !== "checkbox")
-    .map((field) => [field.id, field.value]);
+    .filter((field) => field.value !== field.defaultValue || pinned.includes(field.id))
+    .filter((field) => field.type !== "checkbox");
   chooseZone(name);
 }
 
@@ -257,6 +294,9 @@ addEventListener("beforeprint", () => {
   }
 });
 addEventListener("keydown", (event) => {
+  if (event.key === "Escape") {
+    document.getElementById("cancel")?.click();
+  }
   const typing =
     event.target instanceof Element &&
     event.target.matches("input:not([type=checkbox]), textarea, select");

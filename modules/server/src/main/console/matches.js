@@ -3,7 +3,7 @@
 /** @import { Attribute, Basis, Value } from "./api.js" */
 import { allRows, attributeById, call, policyApplies, Refusal } from "./api.js";
 import { csv, typedCell } from "./csv.js";
-import { count, h, problem, saveButton, table } from "./dom.js";
+import { count, differs, h, problem, saveButton, table } from "./dom.js";
 import { ancestors, ancestry } from "./parents.js";
 import { FIRST_PAGE, here, link, zone } from "./place.js";
 import { pin } from "./record.js";
@@ -160,7 +160,12 @@ export async function matchesSection(search, moment, file, hint = "") {
           "Next page",
         ),
       saveButton("All rows as CSV", `${file}-t${moment.t}.csv`, (recount) =>
-        matchesCsv(search, moment, (found) => recount(upTo + (next ? 1 : 0), found)),
+        matchesCsv(search, moment, (all) => {
+          // A file's values come in another notation than a page's.
+          const factOf = (/** @type {Match} */ { e, attribute }) => [e, attribute.id];
+          const other = differs(matches.map(factOf), all.map(factOf), !next && before === 0);
+          recount(upTo + (next ? 1 : 0), all.length, other);
+        }),
       ),
     ),
     matches.length === 0
@@ -187,11 +192,11 @@ export async function matchesSection(search, moment, file, hint = "") {
   );
 }
 
-/** @param {Search} search @param {Basis} basis @param {(rows: number) => void} found */
+/** @param {Search} search @param {Basis} basis @param {(all: Match[]) => void} found */
 async function matchesCsv({ query, args, match }, basis, found) {
   const rows = await allRows({ query, args, asOf: basis.t, db: basis.db }, String);
-  found(rows.length);
   const matches = rows.map((row) => match(/** @type {Value[]} */ (row)));
+  found(matches);
   const { above, known } = await describe(matches, basis);
   const name = (/** @type {number} */ e) => known.get(e)?.text ?? e;
   const shownZone = zone();

@@ -11,8 +11,8 @@ const NUMBERED = ["e", "at", "from", "to"];
 export const FIRST_PAGE = { cursor: undefined, rows: undefined };
 
 /** @returns {{page: string, params: Record<string, string>}} */
-export function here() {
-  const [page, query] = location.hash.replace(/^#\/?/, "").split(/\?(.*)/s);
+export function here(hash = location.hash) {
+  const [page, query] = hash.replace(/^#\/?/, "").split(/\?(.*)/s);
   return { page, params: Object.fromEntries(new URLSearchParams(query)) };
 }
 

@@ -2,7 +2,7 @@
 
 import { svg } from "./dom.js";
 
-const [WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM] = [400, 170, 40, 392, 10, 148];
+const [WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM] = [220, 130, 34, 216, 10, 108];
 const compact = new Intl.NumberFormat("en", { notation: "compact" });
 
 /** Returns the first of 2, 4, 10, 20, 40, … that is no smaller. @param {number} value */

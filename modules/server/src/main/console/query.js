@@ -1,73 +1,51 @@
 // Runs Datalog at any moment.
 
 /** @import { Basis, Tree, Value } from "./api.js" */
+/** @import { Page } from "./main.js" */
 /** @import { Names } from "./values.js" */
 import { allRows, call, newestBasis, parseToSend } from "./api.js";
 import { csv, Day, Time } from "./csv.js";
-import { count, form, h, labelled, problem, saveButton, table } from "./dom.js";
+import { count, differs, h, labelled, saveButton, table } from "./dom.js";
+import { editorPage, SHOWN_ROWS } from "./editor.js";
 import { formatExactly } from "./moments.js";
-import { link, submit, zone } from "./place.js";
-import { momentInput, pin, resolve } from "./record.js";
+import { link, zone } from "./place.js";
+import { pin, resolve } from "./record.js";
 import { findShape, kindOf, tabulate } from "./shape.js";
 import { asText, entityLink, idOf, isDeclared, names, text } from "./values.js";
 
-export const SHOWN_ROWS = 5000;
 const ENTITY = "entity";
 
-/** @param {Record<string, string>} params */
-export async function queryPage(params) {
-  const newest = await newestBasis();
+/** @type {Page} */
+export function queryPage(params, left, drawEarly) {
   const args = labelled(
     "Arguments, in JSON with commas between",
     h("input", { id: "args", name: "args", value: params.args, size: 44, autocomplete: "off" }),
   );
-  const datalog = editor("query", "Datalog", params.q ?? example(newest), params.at, args);
-  const declared = [...newest.attributes.values()].filter(isDeclared);
-  const attributes = h(
-    "aside",
-    { class: "attributes" },
-    h("h2", {}, "Attributes"),
-    declared
-      .sort((a, b) => a.ident.localeCompare(b.ident))
-      .map(({ ident, type, many, unique }) =>
-        h(
-          "p",
-          {},
-          text(`:${ident}`),
-          h("small", {}, [unique && "unique", many && "many", type].filter(Boolean).join(" ")),
-        ),
-      ),
-  );
-  const answer = params.q ? await run(params, newest).catch(problem) : null;
-  return [
-    h("h1", {}, "Query"),
-    h("div", { class: "beside" }, h("div", {}, datalog, answer), attributes),
-  ];
+  const language = { page: "query", title: "Query", label: "Datalog", controls: [args] };
+  return editorPage({ ...language, prepare: () => prepare(params) }, params, left, drawEarly);
 }
 
-/**
- * @param {string} page @param {string} language @param {string} query
- * @param {string | undefined} at @param {...Node} controls
- */
-export function editor(page, language, query, at, ...controls) {
-  const element = form(
-    { class: "query" },
-    (fields) => submit(page, fields),
-    labelled(language, h("textarea", { id: "q", name: "q", rows: 7, spellcheck: "false" }, query)),
-    h(
-      "div",
-      { class: "controls" },
-      controls,
-      labelled("As of", momentInput("at", at)),
-      h("button", { class: "primary", title: "Ctrl+Enter" }, "Run"),
-    ),
-  );
-  element.addEventListener("keydown", (event) => {
-    if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
-      element.requestSubmit();
-    }
-  });
-  return element;
+/** @param {Record<string, string>} params */
+async function prepare(params) {
+  const newest = await newestBasis();
+  const moment = resolve(params.at, newest, params.db);
+  await Promise.allSettled([moment]);
+  const attributes = [...newest.attributes.values()]
+    .filter(isDeclared)
+    .sort((a, b) => a.ident.localeCompare(b.ident))
+    .map(({ ident, type, many, unique }) =>
+      h(
+        "p",
+        {},
+        text(`:${ident}`),
+        h("small", {}, [unique && "unique", many && "many", type].filter(Boolean).join(" ")),
+      ),
+    );
+  return {
+    example: example(newest),
+    guide: [h("h2", {}, "Attributes"), ...attributes],
+    run: async () => run(params, await moment),
+  };
 }
 
 /** @param {Basis} newest */
@@ -77,9 +55,8 @@ function example(newest) {
   return `[:find ?key\n :where [?e :${ident} ?key]]`;
 }
 
-/** @param {Record<string, string>} params @param {Basis} newest */
-async function run({ q, args = "", at, db }, newest) {
-  const moment = await resolve(at, newest, db);
+/** @param {Record<string, string>} params @param {Basis & {note: string, moving: boolean}} moment */
+async function run({ q, args = "" }, moment) {
   const request = { query: q, args: parseArguments(args), asOf: moment.t, db: moment.db };
   const { result, next } = await call(
     "v1/query",
@@ -107,6 +84,13 @@ async function run({ q, args = "", at, db }, newest) {
       moment,
     );
   const known = await namesIn(rows);
+  /** @param {Value[]} row @param {Names} named */
+  const cells = (row, named) => [
+    ...row.map((value, i) =>
+      targets[i] === ENTITY ? (named.get(idOf(value))?.text ?? value) : withNames(value, named),
+    ),
+    ...entities.map((i) => (Number.isSafeInteger(idOf(row[i])) ? row[i] : null)),
+  ];
   const size = next ? `The first ${count(rows.length, "row")}` : count(rows.length, "row");
   return h(
     "section",
@@ -124,19 +108,11 @@ async function run({ q, args = "", at, db }, newest) {
           ? (await call("v1/query", request, options)).result
           : await allRows(request, options.instant);
         const all = tabulate(shape, answer).rows.map(withRefs);
-        recount(rows.length + (next ? 1 : 0), all.length);
         const named = await namesIn(all);
-        return csv([
-          [...columns, ...entities.map((i) => `${columns[i]} id`)],
-          ...all.map((row) => [
-            ...row.map((value, i) =>
-              targets[i] === ENTITY
-                ? (named.get(idOf(value))?.text ?? value)
-                : withNames(value, named),
-            ),
-            ...entities.map((i) => (Number.isSafeInteger(idOf(row[i])) ? row[i] : null)),
-          ]),
-        ]);
+        const saved = all.map((row) => cells(row, named));
+        const shown = rows.map((row) => cells(row, known));
+        recount(rows.length + (next ? 1 : 0), all.length, differs(shown, saved, !next, asShown));
+        return csv([[...columns, ...entities.map((i) => `${columns[i]} id`)], ...saved]);
       }),
     ),
     table("list", columns.map(text), rows, (row) =>
@@ -159,6 +135,11 @@ async function run({ q, args = "", at, db }, newest) {
       ),
     ),
   );
+}
+
+/** Writes a file's instants as the page has them. @this {any} @param {string} key @param {unknown} value */
+function asShown(key, value) {
+  return this[key] instanceof Time ? formatExactly(this[key].instant, zone()) : value;
 }
 
 /** Tells whether a value is a ref that a pull has not followed. @param {Value} value */

@@ -4,7 +4,7 @@
 /** @import { Recount } from "./dom.js" */
 /** @import { Row } from "./rows.js" */
 import { allPages, basis, call, peerTimeMs } from "./api.js";
-import { h } from "./dom.js";
+import { differs, h } from "./dom.js";
 import { formatInstant, parseMoment } from "./moments.js";
 import { here, link, zone } from "./place.js";
 import { align, replacement } from "./rows.js";
@@ -53,7 +53,7 @@ export class Story {
   /** Reads the changes again, for a file. @param {Recount} recount */
   async reread(recount) {
     const changes = await changesOf(this.e, this.basis);
-    recount(this.changes.length, changes.length);
+    recount(this.changes.length, changes.length, differs(this.changes, changes, true));
     return changes;
   }
 

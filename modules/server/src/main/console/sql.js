@@ -1,12 +1,13 @@
 // Runs SQL at any moment.
 
 /** @import { Basis } from "./api.js" */
+/** @import { Page } from "./main.js" */
 import { lines, newestBasis } from "./api.js";
-import { csv, Day } from "./csv.js";
-import { count, h, problem, saveButton, table } from "./dom.js";
+import { csv, Day, isTooLong } from "./csv.js";
+import { count, differs, h, saveButton, table } from "./dom.js";
+import { editorPage, SHOWN_ROWS } from "./editor.js";
 import { Numeral } from "./edn.js";
 import { zone } from "./place.js";
-import { editor, SHOWN_ROWS } from "./query.js";
 import { pin, resolve } from "./record.js";
 import { text } from "./values.js";
 
@@ -15,31 +16,35 @@ ORDER BY left(table_name, 2) = 'db', table_name, ordinal_position`;
 const NUMBER = /^(int\d|numeric|float\d)$/;
 const MOMENT = /^(date|timestamp)/;
 
+/** @type {Page} */
+export function sqlPage(params, left, drawEarly) {
+  const language = { page: "sql", title: "SQL", label: "Query", controls: [] };
+  return editorPage({ ...language, prepare: () => prepare(params) }, params, left, drawEarly);
+}
+
 /** @param {Record<string, string>} params */
-export async function sqlPage(params) {
+async function prepare(params) {
   const newest = await newestBasis();
   const moment = resolve(params.at, newest, params.db);
   const { rows: columns } = await ask(COLUMNS, await moment.catch(() => newest));
   const tables = [...new Set(columns.map(([name]) => name))];
-  const example = `SELECT *\nFROM "${tables[0]}"\nLIMIT 100`;
-  const answer = params.q && (await moment.then((at) => run(params.q, at)).catch(problem));
-  const aside = h(
-    "aside",
-    { class: "attributes" },
-    h("h2", {}, "Tables"),
-    tables.map((name, i) =>
-      h(
-        "details",
-        { open: i === 0 },
-        h("summary", {}, text(String(name))),
-        columns
-          .filter(([owner]) => owner === name)
-          .map(([, column, type]) => h("p", {}, text(String(column)), h("small", {}, type))),
+  return {
+    example: `SELECT *\nFROM "${tables[0]}"\nLIMIT 100`,
+    guide: [
+      h("h2", {}, "Tables"),
+      ...tables.map((name, i) =>
+        h(
+          "details",
+          { open: i === 0 },
+          h("summary", {}, text(String(name))),
+          columns
+            .filter(([owner]) => owner === name)
+            .map(([, column, type]) => h("p", {}, text(String(column)), h("small", {}, type))),
+        ),
       ),
-    ),
-  );
-  const form = editor("sql", "Query", params.q ?? example, params.at);
-  return [h("h1", {}, "SQL"), h("div", { class: "beside" }, h("div", {}, form, answer), aside)];
+    ],
+    run: async () => run(params.q, await moment),
+  };
 }
 
 /**
@@ -67,10 +72,14 @@ async function run(sql, moment) {
       { class: "stepper" },
       h("h2", {}, `${size} · ${moment.note}`),
       pin({ at: moment }),
-      saveButton("All rows as CSV", `sql-t${moment.t}.csv`, async (recount) => {
+      saveButton("All rows as CSV", `sql-t${moment.t}.csv`, async (recount, tell) => {
         const all = (await ask(sql, moment)).rows;
-        recount(rows.length, all.length);
-        return csv([names, ...all.map((row) => row.map((v, i) => cell(v, columns[i].type)))]);
+        recount(rows.length, all.length, differs(shown, all, rows.length <= SHOWN_ROWS));
+        const cells = all.map((row) => row.map((v, i) => cell(v, columns[i].type)));
+        if (cells.some((row) => row.some((one) => one instanceof Numeral && isTooLong(one)))) {
+          tell("Numbers of over 15 digits are saved as text. To add them up, use round(…, 2).");
+        }
+        return csv([names, ...cells]);
       }),
     ),
     table(

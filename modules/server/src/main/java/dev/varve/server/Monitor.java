@@ -15,6 +15,8 @@ import java.util.function.Supplier;
 
 /** The calls that say how nodes are doing. */
 record Monitor(Server.Node node, Supplier<Connection> peer) {
+  private static final long STARTED_NS = System.nanoTime();
+
   /** Metrics need a token only where other machines can reach them. */
   List<Route> routes(boolean loopback) {
     return List.of(
@@ -74,7 +76,8 @@ record Monitor(Server.Node node, Supplier<Connection> peer) {
             .with("name", node.name())
             .with("role", node.role().label())
             .with("db", node.database())
-            .with("pid", ProcessHandle.current().pid());
+            .with("pid", ProcessHandle.current().pid())
+            .with("uptimeMs", (System.nanoTime() - STARTED_NS) / 1_000_000);
     if (node.role() == Role.PEER) {
       requireCurrent(peer.get().status());
       reply.with("currentDb", peer.get().info().id());
@@ -115,6 +118,7 @@ record Monitor(Server.Node node, Supplier<Connection> peer) {
             .withOptional(
                 "failing", "failing".equals(sighting.health().get("status")) ? true : null)
             .withOptional("problem", sighting.problem())
+            .withOptional("uptimeMs", sighting.health().get("uptimeMs"))
             .withOptional("readsByWait", sighting.health().get("readsByWait"));
     return Figure.copy(sighting.health(), reply).build();
   }

@@ -43,6 +43,7 @@ public final class WebConsole {
           "console.css",
           "csv.js",
           "dom.js",
+          "editor.js",
           "edn.js",
           "entity.js",
           "find.js",

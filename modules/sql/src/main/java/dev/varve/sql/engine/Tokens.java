@@ -193,11 +193,19 @@ public final class Tokens {
     if (UNSERVED.contains(word(0)) || sees("[")) {
       return SqlException.unsupported(word(0).toUpperCase(Locale.ROOT) + " here");
     }
+    // A word such as FROM may occur many times, so those before it tell the place.
+    List<String> before =
+        all.stream()
+            .limit(at)
+            .skip(Math.max(0, at - 4))
+            .map(token -> "%.30s".formatted(token.text()))
+            .toList();
+    String place = before.isEmpty() ? "" : ", after \"" + String.join(" ", before) + "\"";
     return new SqlException(
         "42601",
         isDone()
             ? "syntax error, or unsupported syntax, at end of input"
-            : "syntax error, or unsupported syntax, at or near \"%.100s\""
-                .formatted(peek(0).text()));
+            : "syntax error, or unsupported syntax, at or near \"%.100s\"%s"
+                .formatted(peek(0).text(), place));
   }
 }

@@ -44,6 +44,9 @@ final class ConsoleQuery {
       working.add(2 * SqlServer.OWN_WORKING_BYTES);
       working.addToParse(text.length());
       List<Script.Part> parts = Script.split(text);
+      if (parts.getFirst().sql().isEmpty()) {
+        throw VarveException.invalid("there is no query to run, only comments or blanks");
+      }
       if (parts.size() > 1 || parts.getFirst().command() != null) {
         throw VarveException.invalid("give one query, with no SET: the page chooses the moment");
       }
