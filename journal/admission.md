@@ -24,7 +24,7 @@ The rules for steep and growing queues in `PreparationLimiter`, and the serial s
 
 Each is one run on a crowded machine. The first column is the tester's, of 0.7.0. The writer has one core, and its best rate is that with 400 writes in flight. A longer queue makes larger groups, so shares pass 100%.
 
-| `backlog_never_drains.py --curve` | 0.7.0 | First version | As it is |
+| `backlog_never_drains.py --curve` | 0.7.0 | First version | Second |
 | --- | --- | --- | --- |
 | Best rate | 5,000 to 9,400 | 7,700 | 7,100 |
 | Saved at 2 times that | 50%, then none | 152% | 112% |
@@ -32,6 +32,8 @@ Each is one run on a crowded machine. The first column is the tester's, of 0.7.0
 | At the most that the drivers could offer | 2 to 11%, at 3 to 5 times | 112%, at 4.4 | 195%, at 6.7 |
 | While the outage's backlog drains | 3 to 6% | 84% | 92% |
 | Takeovers from overload | 7 and 8 | 2 | None |
+
+The final version differs only in how it refuses a key that may be saved. Without `--curve` it drained at **77%** of 8,600, which misses the aim of 80%, with no takeover from overload.
 
 | The other checks | 0.7.0 | Now |
 | --- | --- | --- |
@@ -41,7 +43,8 @@ Each is one run on a crowded machine. The first column is the tester's, of 0.7.0
 | The same beside 3,000 notes a second | 1,030 ms, and 50% failed | 14 ms, and none failed. The control had 8. The worst second's p99 was 253 ms, against 44 |
 | The writer's µs for a commit, at 3,000 a second | 280, 248, 232, 200, 259 | 292, 284, 233, 193, 258 |
 
-The busy claims ran on the first version. For the last row both versions ran at once on the same cores, and the means differ by 3%, which is within the noise.
+The busy claims ran on the first version. On the final one others waited 3 and 10 ms, against 1 and 2 in the controls, so the aim of twice is missed.
+For the last row both versions ran at once on the same cores, and the means differ by 3%, which is within the noise.
 An earlier pair on separate cores gave 203 and 263 µs. The old version's cores were more crowded then: it answered three times as slowly, which makes larger groups. It needs a quiet machine.
 
 The parts were not timed one by one.
@@ -64,7 +67,7 @@ The parts were not timed one by one.
 
 - **Refusals are not quick above about 1.2 times the best rate.** The writer refuses in 10 ms and a round trip, but what a peer holds fails only at its time limit: as `unknown-outcome` if it has its caller's key.
   The aim of 100 ms needs a call that asks about many keys at once, or a weaker promise about saved keys. Writes with no key could be refused at once today.
-- **The first 15 s after an outage save a fifth to three quarters of the best rate.** Every peer sends all that it has to a new writer, and what waits in sockets seems younger than it is. Some of it commits for callers who have gone. A window should apply to a new route too.
+- **The first 15 s after an outage save an eighth to three quarters of the best rate.** Every peer sends all that it has to a new writer, and what waits in sockets seems younger than it is. Some of it commits for callers who have gone. A window should apply to a new route too.
 - **The lease is still renewed on the commit strand,** where syncs and tickets have no bound.
 - **`MissedTurns` keeps its own rule,** and those that wait in its line keep what they have read. A guard reaches it from about 2,000 components, by arithmetic. `db/retractEntity` still reads each component.
 - **Costly turns on many different families have no bounded share.** Others wait behind at most 600 of them.
