@@ -122,6 +122,8 @@ class SqlClientsTest {
       try (Connection ann = connect(address, token, "-c%20varve.at_least=" + t)) {
         assertThat(one(ann, "SELECT count(*) FROM claim")).isEqualTo("1");
         set(ann, "varve.as_of = '2024-05-20T00:00:00Z'");
+        assertThat(refusal(ann, RESERVE)).isEqualTo("22023");
+        set(ann, "varve.at_least = 0");
         assertThat(one(ann, RESERVE)).isEqualTo("4000.00");
       }
     }
