@@ -27,3 +27,14 @@ Only columns, keys and aggregates pass through it, so a `CASE` on a window's res
 
 A frame's total uses two stacks, at about three steps for each row, however wide it is. Subtracting the row that leaves was rejected: it does not serve `min`, infinities, or a sum's places.
 The limit on sliding frames, the guesses of H2's memory for each slot, and the refusal of `last_value` over `RANGE` went with H2's windows.
+
+## Cost
+
+The peer's processor time for one statement, in ms, over 60,000 parties. Each build ran three batches in one run, side by side on a crowded machine, and the first batch was cold.
+
+| Statement | 0.7.0 | Now |
+| --- | --- | --- |
+| A look-up by an untyped parameter | 10.7, 5.5, 4.8 | 10.2, 6.0, 4.9 |
+| A count with three conditions | 311, 91, 73 | 242, 77, 69 |
+| All rows | 180, 104, 84 | 165, 82, 103 |
+| A running sum over 40,000 rows | Refused with 53200 | 250, 81, 113 |

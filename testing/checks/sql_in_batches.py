@@ -327,8 +327,9 @@ def interrupt(findings: Findings, nodes: Cluster, books: Books, address: str) ->
         "t"
     ]
     count = "SELECT count(*), count(number), count(DISTINCT _id) FROM claim"
+    findings.control(not clerk.reach(t).state, "the peer has the first swap")
     start = time.monotonic()
-    expected, canceller = clerk.ok(f"SET varve.at_least = {t}; {count}").rows, clerk.connection.get_cancel()
+    expected, canceller = clerk.ok(count).rows, clerk.connection.get_cancel()
     usual_s = time.monotonic() - start
     threads = [threading.Thread(target=work) for work in (swap, cancel)]
     outcomes, end = Counter[str](), time.monotonic() + 60

@@ -50,6 +50,10 @@ class Client:
             [tuple(None if cell is None else cell.decode() for cell in row) for row in cells],
         )
 
+    def reach(self, t: int) -> Answer:
+        """Waits until the peer has t, and so its rights, whatever moment the connection reads."""
+        return self.ask(f"BEGIN; SET LOCAL varve.as_of = newest; SET LOCAL varve.at_least = {t}; SELECT 1; COMMIT")
+
     def ok(self, sql: str, parameters: Sequence[str | None] = ()) -> Answer:
         answer = self.ask(sql, parameters)
         if answer.state:

@@ -152,8 +152,7 @@ def prepare(address: str, token: str, options: str = "") -> Client:
 
 
 def again(client: Client, t: int) -> Answer:
-    """Waits until the peer has reached t, and then runs the prepared query at the connection's own moment."""
-    answer = client.ask(f"BEGIN; SET LOCAL varve.as_of = newest; SET LOCAL varve.at_least = {t}; SELECT 1; COMMIT")
+    answer = client.reach(t)
     return answer if answer.state else client.read(client.connection.exec_prepared(b"mine", []))
 
 
