@@ -13,7 +13,7 @@
 A key's five minutes count from when the peer was last known to be current, so they are one budget for the peer's lag and the cache.
 A `sync` at each fetch would have been simpler, but no name could then be read during a failover.
 
-A cancellation ends the request that it names. A stored one that names no standing request ends them all, as it did in 0.7.0, and a new one of that kind is refused. So no step needs a version.
+A cancellation ends the request that it names. A stored one that names no standing request ends them all, as it did in 0.7.0, and a new one of that kind is refused. One that leaves another request standing is [marked](bugs/S120-repeated-cancel.md).
 
 ## The grace
 
@@ -75,5 +75,4 @@ The first sweep of a store of 0.7.0 with 4,500 values took 3.1 s, and the next 0
 - A value that is sealed before a restore and saved after the first call that follows it is missed until the next sweep. So is a restore that only deletes and copies rows on a running server.
 - Without the grants, a sweep does not see log that an archive or a slot keeps, a copy that a crash left under 0.7.0, or files that were recycled between two sweeps.
 - A sweep cannot see a standby's files, the archive, or a text log that was written under other settings.
-- `find` gives an entity that holds a copy of another subject's value. Only the application knows whose an entity is.
-- A step of 0.7.0 on a subject with two requests still treats one cancellation as ending both, for applications of 0.7.0.
+- `find` gives an entity that holds a copy of another subject's value. That is the manual's answer: an entity may hold anybody's value, and only the application knows whose an entity is.

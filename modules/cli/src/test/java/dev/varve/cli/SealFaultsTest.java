@@ -35,6 +35,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.postgresql.ds.PGSimpleDataSource;
 
 /** What the manual promises while the key store's server, or the peer, is in trouble. */
 class SealFaultsTest {
@@ -268,6 +270,70 @@ class SealFaultsTest {
                 "party/name",
                 name)));
     assertThat(seal.find(varve.db(), "party/name", "Ann")).hasSize(1);
+  }
+
+  @Test
+  void aDamagedKeyStopsFindsOfItsValue() throws Exception {
+    UUID ann = add("Ann");
+    add("Ann");
+    add("Bo");
+    postgres.admin(
+        "UPDATE varve_seal.keys SET wrapped = set_bit(wrapped, 400, 1 - get_bit(wrapped, 400)) WHERE subject = '%s'"
+            .formatted(ann));
+    fails(UNAVAILABLE, "lost the key of " + ann, () -> seal.find(varve.db(), "party/name", "Ann"));
+    assertThat(seal.find(varve.db(), "party/name", "Bo")).hasSize(1);
+    varve.transact(List.of(List.of("db/retractEntity", List.of("party/person", ann))));
+    assertThat(seal.find(varve.db(), "party/name", "Ann")).hasSize(1);
+  }
+
+  @Test
+  void aLostValueStopsFindsThoughItsSubjectHasASecondKey() throws Exception {
+    UUID ann = UUID.randomUUID();
+    postgres.backUp();
+    List<Object> late = SealedStores.party(seal, ann, "Ann");
+    postgres.restore();
+    seal.seal(ann, "party/address", "Elm Street");
+    varve.transact(late);
+    erasures.sweep();
+    fails(UNAVAILABLE, "lost the key of " + ann, () -> seal.find(varve.db(), "party/name", "Ann"));
+  }
+
+  @Test
+  void aCopyOnTheSameServerCountsAsARestore() throws Exception {
+    UUID ann = add("Ann");
+    postgres.admin("CREATE DATABASE earlier TEMPLATE postgres");
+    varve.transact(SealedStores.party(seal, ann, "Anna"));
+    UUID lost = add("Bo".repeat(16));
+    PGSimpleDataSource copy = postgres.source("varve");
+    copy.setDatabaseName("earlier");
+    Seal restored = new Seal(varve, copy, MASTER);
+    assertThat(restored.find(varve.db(), "party/name", "Anna")).hasSize(1);
+    fails(UNAVAILABLE, "lost the key of " + lost, () -> restored.seal(lost, "party/name", "Bo"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W375: only a sweep reads a value that is saved after the store was found whole",
+      withExceptions = AssertionError.class)
+  void aValueThatWasSealedBeforeARestoreAndSavedAfterItIsFoundAtOnce() throws Exception {
+    UUID ann = add("Ann");
+    postgres.backUp();
+    List<Object> late = SealedStores.party(seal, ann, "Anna");
+    postgres.restore();
+    erasures.sweep();
+    varve.transact(late);
+    assertThat(seal.find(varve.db(), "party/name", "Anna")).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "S122: a role that may not list files does not see the log that a slot keeps",
+      withExceptions = AssertionError.class)
+  void noSweepWithoutTheGrantsSucceedsWhileTheServerKeepsItsLog() throws Exception {
+    postgres.admin("REVOKE EXECUTE ON FUNCTION " + Postgres.LISTERS + " FROM varve");
+    postgres.admin("SELECT pg_create_physical_replication_slot('behind', true)::text");
+    erasures.erase(add("Ann"), "R-1", "u");
+    assertThat(refusal()).doesNotStartWith("destroyed");
   }
 
   /** An erased subject takes a key's place in the cache, and is far quicker to make. */

@@ -205,7 +205,7 @@ public final class Erasures {
           throw VarveException.invalid(
               "the step was not taken, since Varve could not record it: " + inVarve.refusal);
         }
-        steps = Steps.of(earlier, List.of(step));
+        steps = steps.then(step);
       }
     }
     State state = steps.standing().state();
@@ -229,7 +229,7 @@ public final class Erasures {
           Graces both = settings.graces().with(inVarve.keySet());
           Graces all = next == null ? both : both.changedTo(next.toSeconds(), settings.now());
           String update = "UPDATE varve_seal.store SET graces = ?, grace_seconds = ?";
-          tx.run(update, all.text(), all.oldestFirst().getLast().seconds());
+          tx.run(update, all.text(), all.single());
           return all;
         };
     Graces graces = store.call(KeyStore.QUICK_MS, sql -> sql.transact(merge));

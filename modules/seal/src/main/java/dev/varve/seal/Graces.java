@@ -24,9 +24,21 @@ record Graces(List<Grace> oldestFirst) {
 
   /** A present grace that the list lacks has no date, so it gets the earliest that is possible. */
   static Graces stored(String list, long presentSeconds) {
-    return new Graces(
-            Stream.of(list.split(",")).filter(text -> !text.isEmpty()).map(Grace::parse).toList())
-        .changedTo(presentSeconds, Instant.EPOCH);
+    Graces listed =
+        new Graces(
+            Stream.of(list.split(",")).filter(text -> !text.isEmpty()).map(Grace::parse).toList());
+    return !list.isEmpty() && listed.single() == presentSeconds
+        ? listed
+        : listed.changedTo(presentSeconds, Instant.EPOCH);
+  }
+
+  /**
+   * Returns the one grace that a sweep of 0.7.0 gives every erasure, so it is the longest. If that
+   * is not the present one it is a second more, so that it shows when 0.7.0 sets it again.
+   */
+  long single() {
+    long longest = oldestFirst.stream().mapToLong(Grace::seconds).max().orElseThrow();
+    return longest == oldestFirst.getLast().seconds ? longest : Math.max(longest, longest + 1);
   }
 
   String text() {

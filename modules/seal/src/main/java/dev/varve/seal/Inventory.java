@@ -38,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  * transaction are read first. A sweep reads all since the last sweep, for any that was sealed
  * before a restore and saved after it.
  *
- * <p>A subject whose key is lost gets a row without one. Its values have no known text, so each has
- * a hash of its length, followed by its entity.
+ * <p>A subject whose key is lost gets a row without one. A value that does not open has no known
+ * text, so it has a hash of its length, followed by its entity.
  */
 final class Inventory {
   private static final int BATCH = 1_000;
@@ -63,9 +63,10 @@ final class Inventory {
   /**
    * Who may have a text.
    *
+   * @param exact those subjects that are known to have sealed it
    * @param unread the entities with a value of its length that could not be opened
    */
-  record Holders(Set<UUID> subjects, List<Long> unread) {}
+  record Holders(Set<UUID> subjects, Set<UUID> exact, List<Long> unread) {}
 
   private record Value(UUID subject, long entity, Bytes sealed) {}
 
@@ -145,16 +146,19 @@ final class Inventory {
     requireWhole(settings);
     Secret secret = settings.secret();
     int length = Key.sealedLength(Key.encode(text));
-    Holders holders = new Holders(new HashSet<>(), new ArrayList<>());
+    Holders holders = new Holders(new HashSet<>(), new HashSet<>(), new ArrayList<>());
     var unused =
         sql.rows(
             "SELECT subject, hash FROM varve_seal.hashes WHERE hash = ? OR hash BETWEEN ? AND ?",
             row -> {
               ByteBuffer hash = ByteBuffer.wrap(row.getBytes(2));
+              UUID subject = row.getObject(1, UUID.class);
               if (hash.limit() > Secret.HASH_BYTES) {
                 holders.unread.add(hash.getLong(Secret.HASH_BYTES));
+              } else {
+                holders.exact.add(subject);
               }
-              return holders.subjects.add(row.getObject(1, UUID.class));
+              return holders.subjects.add(subject);
             },
             secret.hash(attribute, text),
             unread(secret, attribute, length, 0),
@@ -196,24 +200,20 @@ final class Inventory {
     KeyStore.Rows rows = store.fetch(subjects);
     Secret secret = rows.settings().secret();
     Map<UUID, Key> keys = new HashMap<>();
-    List<UUID> hashed = new ArrayList<>();
     List<byte[]> hashes = new ArrayList<>();
     for (Value value : values) {
       Key key = keys.computeIfAbsent(value.subject, subject -> store.key(rows.of(subject)));
       byte[] text = key == null ? null : key.open(value.subject, attribute, value.sealed.toArray());
-      if (key == null || text != null) {
-        hashed.add(value.subject);
-        hashes.add(
-            text == null
-                ? unread(secret, attribute, value.sealed.length(), value.entity)
-                : secret.hash(attribute, new String(text, UTF_8)));
-      }
+      hashes.add(
+          text == null
+              ? unread(secret, attribute, value.sealed.length(), value.entity)
+              : secret.hash(attribute, new String(text, UTF_8)));
     }
     Object[] lost = subjects.stream().filter(it -> !rows.bySubject().containsKey(it)).toArray();
     inTurn(tx -> {
       Scrubber.checkLogging(tx);
       tx.run(ADD_LOST, tx.array("uuid", lost));
-      tx.run(ADD_HASHES, tx.array("uuid", hashed.toArray()), hashes.toArray(byte[][]::new));
+      tx.run(ADD_HASHES, tx.array("uuid", subjects.toArray()), hashes.toArray(byte[][]::new));
       return hashes;
     });
   }

@@ -33,9 +33,12 @@ record KeyStore(DataSource source, Key master, UUID origin) {
   /** A fetch of very many rows has longer. */
   private static final int ROWS_A_MS = 25;
 
-  /** It changes at every restore, be that of files or of a dump, and at a restart or failover. */
+  /**
+   * It changes at every restore, be that of files, a dump or a template, and at a restart or
+   * failover.
+   */
   static final String INCARNATION =
-      "concat_ws(' ', extract(epoch FROM pg_postmaster_start_time()), pg_relation_filenode('varve_seal.store'))";
+      "concat_ws(' ', extract(epoch FROM pg_postmaster_start_time()), pg_relation_filepath('varve_seal.store'))";
 
   // The master key seals these as if they were attributes.
   private static final int SUBJECT_KEY = -1;
@@ -71,10 +74,11 @@ record KeyStore(DataSource source, Key master, UUID origin) {
   private static final String MORE_COLUMNS =
       """
       DO $$ BEGIN IF NOT EXISTS (SELECT FROM pg_attribute
-          WHERE attrelid = 'varve_seal.store'::regclass AND attname = 'graces') THEN
+          WHERE attrelid = 'varve_seal.store'::regclass AND attname = 'cleared_in') THEN
         ALTER TABLE varve_seal.store ADD IF NOT EXISTS graces text,
           ADD IF NOT EXISTS whole_in text, ADD IF NOT EXISTS whole_to text,
-          ADD IF NOT EXISTS swept_to text, ADD IF NOT EXISTS doubts int NOT NULL DEFAULT 0;
+          ADD IF NOT EXISTS swept_to text, ADD IF NOT EXISTS doubts int NOT NULL DEFAULT 0,
+          ADD IF NOT EXISTS cleared_in text;
       END IF; END $$\
       """;
 

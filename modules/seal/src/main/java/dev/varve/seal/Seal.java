@@ -5,6 +5,7 @@ import dev.varve.api.Database;
 import dev.varve.model.Attribute;
 import dev.varve.model.Bytes;
 import dev.varve.model.ErrorCode;
+import dev.varve.model.Index;
 import dev.varve.model.Keyword;
 import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
@@ -19,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
@@ -120,7 +122,7 @@ public final class Seal {
    * Returns the entities that have exactly this text in {@code db}, but for erased subjects' texts.
    *
    * @throws VarveException {@code UNAVAILABLE} if the key store fails, if the peer is five minutes
-   *     behind, or if a value whose key is lost may be this text
+   *     behind, or if a value that does not open may be this text
    */
   public List<Long> find(Database db, String attribute, String text) {
     int id = idOf(db, attribute);
@@ -128,18 +130,27 @@ public final class Seal {
     Inventory.Holders holders = inventory.whenWhole(sql -> inventory.holders(sql, id, text));
     KeyCache.Fetched keys = fetch(holders.subjects());
     String where = ":where [?e " + Keyword.of(attribute) + " ?v]]";
-    Set<UUID> lost = new HashSet<>(holders.subjects());
-    lost.removeIf(subject -> keys.live().containsKey(subject) || keys.erased().contains(subject));
-    if (!lost.isEmpty()) {
-      for (Value value :
-          db.query(Value.class, "[:find ?v :in $ [?e ...] " + where, holders.unread())) {
-        UUID subject = Key.subjectOf(value.bytes);
-        if (subject != null
-            && lost.contains(subject)
-            && value.bytes.length() == Key.sealedLength(clear)) {
-          throw lost(subject, "Its value may be this text: replace that, or erase the subject");
-        }
-      }
+    Consumer<Bytes> requireKey =
+        value -> {
+          UUID subject = Key.subjectOf(value);
+          if (subject != null
+              && holders.subjects().contains(subject)
+              && !keys.erased().contains(subject)
+              && value.length() == Key.sealedLength(clear)) {
+            Key key = keys.live().get(subject);
+            if (key == null || key.open(subject, id, value.toArray()) == null) {
+              throw lost(subject, "Its value may be this text: replace that, or erase the subject");
+            }
+          }
+        };
+    if (!holders.exact().stream()
+        .allMatch(subject -> keys.live().containsKey(subject) || keys.erased().contains(subject))) {
+      // A key that was damaged later has left no note of where its values are.
+      db.datoms(Index.AEVT, Keyword.of(attribute))
+          .forEach(fact -> requireKey.accept((Bytes) fact.v()));
+    } else if (!holders.unread().isEmpty()) {
+      db.query(Value.class, "[:find ?v :in $ [?e ...] " + where, holders.unread())
+          .forEach(value -> requireKey.accept(value.bytes));
     }
     List<byte[]> values = new ArrayList<>();
     keys.live().forEach((subject, key) -> values.add(key.seal(subject, id, clear)));

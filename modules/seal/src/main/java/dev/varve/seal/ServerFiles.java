@@ -19,6 +19,11 @@ final class ServerFiles {
   private static final String IN_DOUBT =
       "SELECT FROM varve_seal.store WHERE doubts > 0 OR current_setting('summarize_wal', true)::boolean";
 
+  /** A server that took over has a log of its own, which its primary's sweeps did not clear. */
+  private static final String UNCLEARED =
+      "SELECT FROM varve_seal.store WHERE cleared_in IS DISTINCT FROM %s AND EXISTS (SELECT FROM varve_seal.keys WHERE scrubbed)"
+          .formatted(KeyStore.INCARNATION);
+
   /** A file's number follows its timeline. A recycled one is numbered ahead of the log's end. */
   private static final String LOG =
       "FROM (SELECT name, substr(name, 9, 16) COLLATE \"C\" number FROM pg_ls_waldir() WHERE name ~ '^[0-9A-F]{24}(\\.partial)?$') log";
@@ -56,8 +61,10 @@ final class ServerFiles {
       return;
     }
     Patience patience = new Patience(PATIENCE);
-    if (hasRewritten) {
+    if (hasRewritten || exists(sql, UNCLEARED)) {
       clearLog(sql, patience);
+      sql.transactLocally(
+          tx -> tx.texts("UPDATE varve_seal.store SET cleared_in = " + KeyStore.INCARNATION));
     }
     requireOwners(sql, patience);
   }

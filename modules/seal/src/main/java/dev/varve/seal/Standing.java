@@ -35,6 +35,11 @@ public record Standing(State state, Instant since, Set<String> holds) {
     LIFT,
     ERASE,
     CANCEL,
+    /**
+     * A cancellation that left another request standing. It never ends that one, even if a restore
+     * brings it back beside its repeat. 0.7.0 would enable the key, so it must fail on this.
+     */
+    WITHDRAW,
     DESTROY
   }
 
@@ -69,7 +74,7 @@ public record Standing(State state, Instant since, Set<String> holds) {
         switch (step.action) {
           case HOLD -> holds.add(step.reference);
           case LIFT -> holds.remove(step.reference);
-          case CANCEL -> enabled = step.at;
+          case CANCEL, WITHDRAW -> enabled = step.at;
           case DESTROY -> destroyed = destroyed == null ? step.at : destroyed;
           case ERASE -> {}
         }
@@ -89,6 +94,8 @@ public record Standing(State state, Instant since, Set<String> holds) {
       for (Step step : oldestFirst) {
         if (step.action == Action.ERASE) {
           requests.put(step.reference, step.at);
+        } else if (step.action == Action.WITHDRAW) {
+          requests.remove(step.reference);
         } else if (step.action == Action.CANCEL && requests.remove(step.reference) == null) {
           // A cancellation of 0.7.0 may name anything, and enabled the key.
           requests.clear();
@@ -104,12 +111,20 @@ public record Standing(State state, Instant since, Set<String> holds) {
         case HOLD -> it.state == State.LIVE ? !it.holds.contains(step.reference) : it.refuse();
         case LIFT -> ends(step, Action.HOLD, it.holds);
         case ERASE -> it.holds.isEmpty() ? !requests().containsKey(step.reference) : it.refuse();
-        case CANCEL ->
+        case CANCEL, WITHDRAW ->
             it.state != State.DESTROYED
                 ? ends(step, Action.ERASE, requests().keySet())
                 : it.refuse();
         case DESTROY -> isDue(graces, now);
       };
+    }
+
+    /** Adds a step that is needed. */
+    Steps then(Step step) {
+      Action action =
+          step.action == Action.CANCEL && requests().size() > 1 ? Action.WITHDRAW : step.action;
+      return of(
+          oldestFirst, List.of(new Step(step.subject, step.at, action, step.reference, step.user)));
     }
 
     /** Tells whether a sweep is to destroy the key. */

@@ -10,6 +10,7 @@ import dev.varve.model.Keyword;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.seal.Graces.Grace;
+import dev.varve.seal.Standing.Action;
 import dev.varve.seal.Standing.Step;
 import dev.varve.seal.Standing.Steps;
 import java.time.Duration;
@@ -70,12 +71,19 @@ record StepFacts(Database db) {
   }
 
   /** An entity as some transaction left it, which is not yet known to be the library's. */
-  private record Version(String text, @Nullable Object signature, boolean isLast) {}
+  private record Version(String text, @Nullable Object signature, boolean isLast) {
+    /** A withdrawal reads as a cancellation, and only its signature tells it from one. */
+    Stream<Version> readings() {
+      String withdrawal = text.replaceFirst("\nCANCEL\n", "\nWITHDRAW\n");
+      return Stream.of(this, new Version(withdrawal, signature, isLast)).distinct();
+    }
+  }
 
   /** Steps that have been read, and count only once the store's secret has checked them. */
   record Unchecked(List<Version> versions) {
     Written check(Secret secret) {
-      Map<Step, Boolean> steps = signed(STEP, secret, versions, Step::parse);
+      List<Version> readings = versions.stream().flatMap(Version::readings).toList();
+      Map<Step, Boolean> steps = signed(STEP, secret, readings, Step::parse);
       return new Written(
           steps.keySet().stream().collect(Collectors.groupingBy(Step::subject)), steps);
     }
@@ -150,7 +158,8 @@ record StepFacts(Database db) {
   }
 
   static TxRequest request(Secret secret, Step it) {
-    Object[] values = {it.subject(), it.at(), it.action().name(), it.reference(), it.user()};
+    Action shown = it.action() == Action.WITHDRAW ? Action.CANCEL : it.action();
+    Object[] values = {it.subject(), it.at(), shown.name(), it.reference(), it.user()};
     return STEP.request(secret, it.text(), values).withUser(it.user());
   }
 

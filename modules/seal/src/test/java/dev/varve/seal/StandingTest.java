@@ -48,6 +48,31 @@ class StandingTest {
     assertThat(restored.with(raised.oldestFirst()).isOver(day(2), day(15))).isFalse();
   }
 
+  @Test
+  void theGraceThatTheEarlierReleaseReadsCutsNoErasureShort() {
+    Graces lowered = Graces.stored("", WEEK).changedTo(0, day(1));
+    assertThat(lowered.single()).isGreaterThanOrEqualTo(WEEK);
+    assertThat(Graces.stored(lowered.text(), lowered.single())).isEqualTo(lowered);
+    assertThat(Graces.stored(lowered.text(), WEEK).isOver(day(2), day(3))).isFalse();
+  }
+
+  /** A cancellation that failed was taken on one server, and run again on another. */
+  @Test
+  void aCancellationThatBothStoresTookEndsNoOtherRequest() {
+    Steps first = steps("ERASE one");
+    Steps both = first.then(step(2, "ERASE two"));
+    Steps again = both.then(step(4, "CANCEL one"));
+    for (Steps failed :
+        List.of(first.then(step(1, "CANCEL one")), both.then(step(3, "CANCEL one")))) {
+      Steps restored = Steps.of(failed.oldestFirst(), again.oldestFirst());
+      assertThat(restored.standing()).isEqualTo(again.standing());
+      assertThat(restored.standing().state()).isEqualTo(State.DISABLED);
+      assertThat(restored.then(step(5, "CANCEL two")).standing().state()).isEqualTo(State.LIVE);
+    }
+    Steps stored = steps("ERASE one", "CANCEL one", "ERASE two", "CANCEL one");
+    assertThat(stored.standing().state()).isEqualTo(State.LIVE);
+  }
+
   /** They are a day apart. */
   private static Steps steps(String... texts) {
     List<Step> steps = new ArrayList<>();
