@@ -325,9 +325,27 @@ public class ExtensionTest {
         String claim = "{:claim/number \"C-1\" :db/ensure :claim/valid}";
         assertThat(ledger.refusal(claim)).startsWith("check");
         ledger.tx("[:db/retract :claim/valid :db.entity/attrs " + name + "]");
+        if (held.contains(" ") && name.equals(":claim/status")) {
+          assertThat(ledger.refusal(claim))
+              .as("the former name was tidied away")
+              .startsWith("check");
+          ledger.tx("[:db/retract :claim/valid :db.entity/attrs :claim/state]");
+        }
         assertThat(ledger.tx(claim)).isEmpty();
       }
     }
+  }
+
+  @Test
+  void aSpecCanSwapANameForTheNewOneTwice() {
+    ledger.tx("{:db/ident :claim/valid :db.entity/attrs [:claim/number :claim/status]}");
+    ledger.tx("[:db/add :claim/status :db/ident :claim/state]");
+    String swap =
+        "[:db/add :claim/valid :db.entity/attrs :claim/state] [:db/retract :claim/valid :db.entity/attrs :claim/status]";
+    assertThat(ledger.tx(swap)).hasSize(2);
+    assertThat(ledger.tx(swap)).isEmpty();
+    assertThat(ledger.refusal("{:claim/number \"C-1\" :db/ensure :claim/valid}"))
+        .startsWith("check");
   }
 
   @Test

@@ -101,12 +101,31 @@ final class Changes {
       isMeant = v -> rule.apply(v).asksAs(rule.apply(given));
     } else if (attribute.id() == BuiltIns.ENTITY_ATTRS) {
       Attribute required = db.schema().attribute((Keyword) given);
-      isMeant = v -> required != null && required.equals(db.schema().attribute((Keyword) v));
+      if (required == null || isFormerNameHeld(entity, attribute, required, given)) {
+        return List.of(given);
+      }
+      isMeant =
+          v ->
+              required.equals(db.schema().attribute((Keyword) v))
+                  && (v.equals(given) || !isAsserted(entity, attribute, v));
     } else {
       return List.of(given);
     }
     List<Object> alike = held(entity, attribute).stream().map(Datom::v).filter(isMeant).toList();
     return alike.isEmpty() ? List.of(given) : alike;
+  }
+
+  /** Retracting such a name only tidies a spec that also lists the attribute by another. */
+  private boolean isFormerNameHeld(Ref spec, Attribute list, Attribute required, Object name) {
+    return !required.ident().equals(name)
+        && held(spec, list).stream().anyMatch(fact -> fact.v().equals(name));
+  }
+
+  private boolean isAsserted(Ref entity, Attribute attribute, Object v) {
+    long e = resolver.id(entity);
+    return asked.stream()
+        .anyMatch(
+            one -> one.added() && one.e() == e && one.a() == attribute.id() && one.v().equals(v));
   }
 
   private void compare(Plan.Expect swap) {
