@@ -37,6 +37,10 @@ final class Attempts {
       return call.apply(fields);
     } catch (ConflictException e) {
       requireRefusedBefore(e);
+      if (String.valueOf(TxProtocol.Relayed.INQUIRY)
+          .equals(String.valueOf(e.detail().expected()))) {
+        throw e;
+      }
     }
     Map<String, @Nullable Object> again = new HashMap<>(fields);
     again.put("attempt", TxProtocol.Relayed.INQUIRY);

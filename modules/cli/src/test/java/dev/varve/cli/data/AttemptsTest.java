@@ -1,6 +1,7 @@
 package dev.varve.cli.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.model.ConflictException;
 import dev.varve.model.VarveException;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -41,6 +43,19 @@ class AttemptsTest {
     }
     assertThat(heard).isEqualTo(outcome);
     assertThat(attempts).hasSize(calls).allMatch(attempt -> attempt <= (calls == 3 ? 4 : 0));
+  }
+
+  @Test
+  void itSendsNothingAfterItsUsersOwnInquiry() {
+    ConflictException.Age old = new ConflictException.Age(5000, 5000L);
+    assertThatThrownBy(() ->
+            Attempts.send(
+                fields -> answer(fields, 3, old),
+                Map.of("attempt", -1L),
+                () -> 0,
+                refused -> refused + 1))
+        .isInstanceOf(ConflictException.class);
+    assertThat(attempts).containsExactly(-1L);
   }
 
   private String answer(Map<String, Object> fields, long lastRefused, ConflictException.Age age) {
