@@ -2,6 +2,7 @@
 
 import time
 from decimal import Decimal
+from functools import partial
 
 import pytest
 
@@ -136,6 +137,28 @@ def test_a_call_that_is_held_up_ends_at_another_calls_conflict(
         cluster.connect(proxy.url, timeout=60).transact(payment, key=key)
     assert connection.db(sync=True).pull(["claim/reserve"], claim) == {"claim/reserve": Decimal("5.00")}
     connection.transact(payment, key=key)
+
+
+def test_a_refused_key_is_sent_anew_though_one_peer_cannot_date_refusals(
+    cluster: Cluster, connection: Connection, proxy: Proxy, claim: Entity
+) -> None:
+    key, payment = f"pay {claim}", swap(claim, "5.00", "6.00")
+    with pytest.raises(varve.ConflictError):
+        connection.transact(payment, key=key)
+    connection.transact(swap(claim, "100.00", "5.00"))
+    time.sleep(0.5)
+    undated = [lambda deliver: deliver().replace(b"AgeMicros", b"Unknown")] * 30
+    with Proxy(cluster.urls[0]) as other:
+        # Whichever peer is asked first is the earlier release's.
+        def be_earlier(earlier: Proxy, later: Proxy, deliver: Deliver) -> bytes:
+            earlier.faults += undated
+            later.faults.clear()
+            return deliver()
+
+        proxy.faults.append(partial(be_earlier, proxy, other))
+        other.faults.append(partial(be_earlier, other, proxy))
+        cluster.connect([proxy.url, other.url]).transact(payment, key=key)
+    assert connection.db(sync=True).pull(["claim/reserve"], claim) == {"claim/reserve": Decimal("6.00")}
 
 
 def test_a_token_refused_after_a_lost_reply_settles_nothing(cluster: Cluster, proxy: Proxy, claim: Entity) -> None:

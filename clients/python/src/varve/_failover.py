@@ -60,6 +60,10 @@ class Failover:
         self.peer = sound or self.peer
         return sound is not None
 
+    def pass_over(self) -> None:
+        """Moves on from a peer that has answered, but could not tell what another may."""
+        self.peer = self._peers.leave(self.peer)
+
     def after(self, error: VarveError) -> None:
         """Moves on to the next peer, or raises the error if another try is of no use."""
         if not is_transient(error):

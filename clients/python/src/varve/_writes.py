@@ -93,9 +93,11 @@ class Write:
                 return highest + 1
             if was_judged or attempt > 0 or most < asked:
                 raise outcome
+            if least == 0:
+                self._failover.pass_over()
         raise UnavailableError(
             "no writer could tell whether this call began before its key was refused, so it saved nothing:"
-            " send it again if it is still meant"
+            " send it again if it is still meant. A peer or a writer of 0.7.0 can never tell, so upgrade any such first"
         )
 
     def _unsettled(self, outcome: VarveError, inquiry: VarveError) -> VarveError:
