@@ -7,16 +7,22 @@ import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.model.ConflictException;
 import dev.varve.model.ConflictException.Reason;
+import dev.varve.model.ErrorCode;
 import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.model.Viewer;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -56,15 +62,49 @@ class GuardedPaymentTest {
     }
   }
 
-  /** A call that another's conflict has overtaken is unavailable. */
-  private static boolean payUntilAnswered(Connection varve, String key) {
+  /** A write that threw. */
+  private record Failed(String key, long beganNs, long endedNs, VarveException error) {
+    boolean mayHaveOvertaken(Failed other) {
+      return error instanceof ConflictException conflict
+          && conflict.detail().reason() == Reason.CHANGED
+          && key.equals(other.key)
+          && endedNs - other.beganNs >= 0
+          && other.endedNs - beganNs >= 0;
+    }
+  }
+
+  private final Queue<Failed> failed = new ConcurrentLinkedQueue<>();
+  private final Queue<Failed> overtaken = new ConcurrentLinkedQueue<>();
+
+  /** The recipe may throw only what a write throws whose key was refused while it was under way. */
+  private boolean payUntilAnswered(Connection varve, String key) {
     while (true) {
       try {
-        return pay(varve, key, "C-1", new BigDecimal(60));
+        return pay(noting(varve, key), key, "C-1", new BigDecimal(60));
       } catch (VarveException e) {
+        assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE);
         assertThat(e).hasMessageContaining("may have begun before its key was refused");
+        overtaken.add(failed.stream().filter(one -> one.error.equals(e)).findAny().orElseThrow());
       }
     }
+  }
+
+  private Connection noting(Connection varve, String key) {
+    InvocationHandler noter =
+        (_, method, arguments) -> {
+          long beganNs = System.nanoTime();
+          try {
+            return method.invoke(varve, arguments);
+          } catch (InvocationTargetException e) {
+            if (e.getCause() instanceof VarveException error) {
+              failed.add(new Failed(key, beganNs, System.nanoTime(), error));
+            }
+            throw e.getCause();
+          }
+        };
+    return (Connection)
+        Proxy.newProxyInstance(
+            Connection.class.getClassLoader(), new Class<?>[] {Connection.class}, noter);
   }
 
   @Test
@@ -108,6 +148,7 @@ class GuardedPaymentTest {
       for (int i = 0; i < paid.size(); i++) {
         assertThat(thriceEach.get(i).call()).isEqualTo(paid.get(i));
       }
+      assertThat(overtaken).allMatch(one -> failed.stream().anyMatch(c -> c.mayHaveOvertaken(one)));
       assertThat(varve.db().query("[:find ?paid . :where [_ :claim/paid ?paid]]"))
           .isEqualTo(new BigDecimal(960));
     }
