@@ -17,6 +17,8 @@ The writer dates all of an import's transactions by their session, and the impor
 Once a new session has begun, the importer asks how long ago the keys that it has sent before were refused. It stops if one is unsaved, and may have been refused since it was first sent.
 Dating a whole import by its start would refuse what an `ImportWriter` is given hours later.
 
+[W377](W377-import-pays-after-a-conflict.md) replaced this with a check of every transaction.
+
 ## Cost
 
 One more call for each new session. A new writer cannot date earlier refusals, so an import stops at a failover if a key that was ever refused is in flight. Running it again goes on. A writer of 0.7.0 cannot be asked, and the import goes on as it did.

@@ -202,6 +202,7 @@ public final class Transactor implements AutoCloseable {
     network.serve(TxProtocol.TICKET, (_, _) -> writing().ticket());
     network.serve(TxProtocol.REFUSAL_AGE, (_, refused) -> writing().age(refused));
     network.serve(SavedKeys.REFUSAL_AGES, (_, keys) -> writing().ages(keys));
+    network.serve(SavedKeys.RECENT_REFUSALS, (_, _) -> writing().recentRefusals());
     network.serve(
         TxProtocol.LOAD, (caller, load) -> writing().load(load, Offers.author(caller, null, null)));
     network.serve(TxProtocol.AWAIT_LOAD, (_, call) -> writing().awaitLoad(call));

@@ -17,6 +17,7 @@ import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
 import dev.varve.model.Viewer;
 import dev.varve.model.text.Edn;
+import dev.varve.peer.imports.ImportQueue;
 import dev.varve.peer.imports.Importer;
 import dev.varve.runtime.Rpc;
 import dev.varve.simhost.SimNetwork;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -173,6 +175,42 @@ class FinalRefusalTest {
     assertThat(rig.logged(BuiltIns.TX_KEY).contains("k")).isEqualTo(isSaved);
     rig.world.await(rig.peer.spawn(() -> Importer.run(rig.peer, rig.cluster, job)));
     assertThat(rig.logged(BuiltIns.TX_KEY)).containsOnlyOnce("k");
+  }
+
+  /** So many later refusals hide the key from the writer's list of recent ones. */
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 0", "false, 5000", "true, 5000"})
+  void anImportStopsAtAKeyThatWasRefusedBeforeItWasFirstSent(boolean isQueued, int laterRefusals) {
+    List<ImportItem> items =
+        List.of(() -> request("", "before"), () -> request(SWAP, "k"), () -> request("", "after"));
+    Supplier<Import.Progress> run =
+        () -> {
+          if (!isQueued) {
+            return Importer.run(rig.peer, rig.cluster, Import.of("load", items));
+          }
+          try (ImportQueue queue =
+              ImportQueue.ofKeyed(rig.peer, rig.cluster, "load", item -> item, _ -> {})) {
+            items.forEach(queue::add);
+            return queue.flush();
+          }
+        };
+    SimNetwork.Trap losing =
+        rig.world.network().drop(one -> one.rpc().equals(TxProtocol.LOAD.name()));
+    CompletableFuture<?> imported = rig.peer.spawn(run::get);
+    rig.run(1000);
+    assertThat(rig.outcome(rig.a.offer("k", SWAP, Duration.ZERO))).isEqualTo("cas");
+    refuseOthers(laterRefusals);
+    rig.a.commit("undo", UNDO);
+    losing.close();
+    rig.run(60_000);
+    assertThat(imported).isCompletedExceptionally();
+    assertThat(rig.logged(BuiltIns.TX_KEY)).contains("before").doesNotContain("k", "after");
+    rig.world.await(rig.peer.spawn(run::get));
+    assertThat(rig.logged(BuiltIns.TX_KEY)).containsOnlyOnce("before", "k", "after");
+  }
+
+  private static TxRequest request(String data, String key) {
+    return TxRequest.of((List<?>) Edn.parse("[" + data + "]")).withKey(key);
   }
 
   @Test

@@ -176,8 +176,9 @@ class ImportOrderTest {
   void aCopyThatIsSavedDuringTheCheckIsNoInsertion() {
     String half = "a".repeat(12_000);
     CompletableFuture<Import.Progress> slow =
-        rig.peer.spawn(
-            () -> Importer.run(rig.peer, rig.cluster, passes(half + ".bC"), Input.PIPED));
+        rig.peer.spawn(() ->
+            Importer.run(
+                rig.peer, rig.cluster, passes(half + ".bC"), Input.PIPED, rig.peer.nowNs()));
     rig.run(1000);
     run(letters(half + "bC"));
     assertThat(rig.world.await(slow).repeated()).isEqualTo(12_002);
@@ -239,7 +240,7 @@ class ImportOrderTest {
   }
 
   private ImportWriter writer() {
-    return ImportQueue.ofWholeInput(rig.peer, rig.cluster, "f", _ -> {});
+    return ImportQueue.ofWholeInput(rig.peer, rig.cluster, "f", _ -> {}, rig.peer::nowNs);
   }
 
   private CompletableFuture<Unit> add(ImportWriter writer, String letters) {
@@ -258,7 +259,7 @@ class ImportOrderTest {
   }
 
   private Import.Progress run(Import job, Input input) {
-    return call(() -> Importer.run(rig.peer, rig.cluster, job, input));
+    return call(() -> Importer.run(rig.peer, rig.cluster, job, input, rig.peer.nowNs()));
   }
 
   /** Gives each of these in turn when it is read, and is quiet for a minute at each full stop. */

@@ -60,6 +60,32 @@ class SlowWorkTest {
     assertThat(runs).isOne();
   }
 
+  /** A call that began between the refusal and the copy would go past that refusal. */
+  @Test
+  void aCopyThatComesAfterASlowVerdictDoesNotHearIt() {
+    String request =
+        Scripted.call(_ -> {
+          work(1);
+          throw new IllegalStateException("over the limit");
+        });
+    Sender sender = Rig.sender(null, 0L);
+    Duration limit = Duration.ofMinutes(1);
+    CompletableFuture<TxResult> first = client.send(sender, "k", request, limit);
+    rig.run(500);
+    CompletableFuture<TxResult> early = client.send(sender, "k", request, limit);
+    rig.run(450);
+    rig.a.link.answers.hold();
+    rig.run(100);
+    assertThat(first).isNotDone();
+    CompletableFuture<TxResult> late = client.send(sender, "k", request, limit);
+    rig.run(10);
+    rig.a.link.answers.release();
+    assertThat(List.of(first, early, late))
+        .map(rig::outcome)
+        .containsExactly("check", "check", "refused-before");
+    assertThat(runs).isOne();
+  }
+
   @Test
   void anAdminsSlowChangeIsSavedThoughEveryCallTimesOut() {
     String request = Scripted.call(_ -> work(12)) + "[:db/add :claim/count :db/unique :value]";

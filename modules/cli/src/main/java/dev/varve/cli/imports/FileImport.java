@@ -23,11 +23,14 @@ final class FileImport {
   private final ImportSource files;
   private final String label;
   private final String name;
+  private final long beganNs;
   private Import.Progress progress = Importer.NOTHING;
   private long notedNs = System.nanoTime();
   private long notedFacts;
 
-  FileImport(Host host, Cluster cluster, ImportSource files, String label, String name) {
+  FileImport(
+      Host host, Cluster cluster, ImportSource files, String label, String name, long beganNs) {
+    this.beganNs = beganNs;
     this.host = host;
     this.cluster = cluster;
     this.files = files;
@@ -50,12 +53,15 @@ final class FileImport {
         host,
         cluster,
         Import.of(name, items).withListener(this::hasSaved),
-        files.hasPipe() ? Importer.Input.PIPED : Importer.Input.STORED);
+        files.hasPipe() ? Importer.Input.PIPED : Importer.Input.STORED,
+        beganNs);
   }
 
   /** The reading thread is not the host's, which on closing would wait for a quiet pipe. */
   private Import.Progress saveOnArrival() {
-    ImportQueue queue = ImportQueue.ofWholeInput(host, cluster, name, this::hasSaved);
+    ImportQueue queue =
+        ImportQueue.ofWholeInput(
+            host, cluster, name, this::hasSaved, files.hasPipe() ? host::nowNs : () -> beganNs);
     CompletableFuture<Boolean> reading =
         CompletableFuture.supplyAsync(
             () -> {

@@ -99,6 +99,7 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    long beganNs = System.nanoTime();
     List<DataFile> inputs = inputs();
     try (Host host = dirOption.get().adminUntilRecovery()) {
       Cluster cluster = dirOption.get().cluster();
@@ -124,7 +125,7 @@ public final class ImportCommand implements Callable<Integer> {
                 new Author(host.name(), true),
                 asImport);
           } else {
-            new FileImport(host, cluster, input, label, name).run(anyOrder);
+            new FileImport(host, cluster, input, label, name, beganNs).run(anyOrder);
           }
         }
       }

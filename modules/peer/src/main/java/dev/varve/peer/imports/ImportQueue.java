@@ -11,11 +11,16 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** An import whose items come over time. A task of its own sends whatever has come. */
@@ -26,6 +31,11 @@ public final class ImportQueue implements ImportWriter {
   private final Host host;
   private final UnaryOperator<ImportItem> check;
   private final CompletableFuture<Unit> ended = new CompletableFuture<>();
+  private final LongSupplier clockNs;
+
+  /** When each item that is not yet saved was given, by its number. */
+  private final Map<Long, Long> givenNs = new ConcurrentHashMap<>();
+
   private volatile boolean hasThrown;
 
   // Guarded by this.
@@ -67,13 +77,21 @@ public final class ImportQueue implements ImportWriter {
       UnaryOperator<ImportItem> check,
       Consumer<Import.Progress> listener) {
     return new ImportQueue(
-        host, cluster, name, item -> new Keyed(check.apply(item)), listener, false);
+        host, cluster, name, item -> new Keyed(check.apply(item)), listener, host::nowNs, false);
   }
 
-  /** Opens one that every run gives its input from the start, so that places can serve as keys. */
+  /**
+   * Opens one that every run gives its input from the start, so that places can serve as keys.
+   *
+   * @param givenNs tells since when the caller has had the item that it is adding
+   */
   public static ImportQueue ofWholeInput(
-      Host host, Cluster cluster, String name, Consumer<Import.Progress> listener) {
-    return new ImportQueue(host, cluster, name, item -> item, listener, true);
+      Host host,
+      Cluster cluster,
+      String name,
+      Consumer<Import.Progress> listener,
+      LongSupplier givenNs) {
+    return new ImportQueue(host, cluster, name, item -> item, listener, givenNs, true);
   }
 
   private ImportQueue(
@@ -82,11 +100,19 @@ public final class ImportQueue implements ImportWriter {
       String name,
       UnaryOperator<ImportItem> check,
       Consumer<Import.Progress> listener,
+      LongSupplier clockNs,
       boolean hasPlaceKeys) {
+    this.clockNs = clockNs;
     this.host = host;
     this.check = check;
     Consumer<Import.Progress> told = saved -> host.callApplication(() -> listener.accept(saved));
-    Importer importer = new Importer(host, cluster, name, told.andThen(this::advance));
+    Importer importer =
+        new Importer(
+            host,
+            cluster,
+            name,
+            told.andThen(this::advance),
+            number -> Objects.requireNonNull(givenNs.get(number)));
     ImportEncoder encoder = new ImportEncoder(host, name, 0, this::poll);
     Supplier<ImportEncoder.@Nullable Entry> source =
         hasPlaceKeys
@@ -112,8 +138,9 @@ public final class ImportQueue implements ImportWriter {
 
   @Override
   public void add(ImportItem item) {
+    long nowNs = clockNs.getAsLong();
     ImportItem checked = check.apply(item);
-    awaitAsCaller(() -> offer(checked));
+    awaitAsCaller(() -> offer(checked, nowNs));
     signal();
   }
 
@@ -145,7 +172,7 @@ public final class ImportQueue implements ImportWriter {
     return ended;
   }
 
-  private synchronized boolean offer(ImportItem item) {
+  private synchronized boolean offer(ImportItem item, long nowNs) {
     if (closed && !ended.isCompletedExceptionally()) {
       throw VarveException.invalid("this import is closed");
     }
@@ -154,7 +181,7 @@ public final class ImportQueue implements ImportWriter {
     }
     waiting.add(item);
     bytes += item.bytes() + OVERHEAD_BYTES;
-    added++;
+    givenNs.put(++added, nowNs);
     return true;
   }
 
@@ -174,6 +201,8 @@ public final class ImportQueue implements ImportWriter {
 
   private void advance(Import.Progress now) {
     synchronized (this) {
+      LongStream.rangeClosed(progress.saved().transactions() + 1, now.saved().transactions())
+          .forEach(givenNs::remove);
       progress = now;
     }
     signal();

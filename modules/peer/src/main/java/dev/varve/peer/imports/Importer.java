@@ -22,11 +22,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -56,6 +56,7 @@ public final class Importer {
 
   public static final Import.Progress NOTHING = new Import.Progress(Import.Mark.START, 0, 0, 0);
 
+  private static final SavedKeys.Recent NONE_KNOWN = new SavedKeys.Recent(new long[0], 0);
   private static final int CALL_BYTES = 256 << 10;
   private static final int CALL_TRANSACTIONS = 4096;
   private static final int SMALL_CALL_TRANSACTIONS = 16;
@@ -80,7 +81,7 @@ public final class Importer {
   private final Consumer<Import.Progress> listener;
   private final Deque<ImportEncoder.Entry> toResend = new ArrayDeque<>();
   private final Deque<Sent> inFlight = new ArrayDeque<>();
-  private final Resends resends;
+  private final EarlierRefusals refusals;
   private Import.Progress progress = NOTHING;
   private @Nullable RuntimeException sourceFailure;
   private boolean onlyChecks;
@@ -97,11 +98,17 @@ public final class Importer {
   /** Starts at one call, so that little is sent to a standby or to a transactor that is full. */
   private long windowBytes;
 
-  Importer(Host host, Cluster cluster, String name, Consumer<Import.Progress> listener) {
+  /** Takes what tells, by its number, when the import was given a transaction. */
+  Importer(
+      Host host,
+      Cluster cluster,
+      String name,
+      Consumer<Import.Progress> listener,
+      LongUnaryOperator givenNs) {
     this.host = host;
     this.transactors = cluster.nodes(Role.TRANSACTOR).stream().map(Cluster.Node::address).toList();
     this.listener = listener;
-    this.resends = new Resends(host);
+    this.refusals = new EarlierRefusals(host, givenNs);
     newSession();
     // A new session ends the last one of its name, and other runs may have this import's.
     this.name = name + "#" + session;
@@ -109,11 +116,13 @@ public final class Importer {
 
   /** Does what {@link dev.varve.api.Connection#importAll} says, with no need of a peer. */
   public static Import.Progress run(Host host, Cluster cluster, Import job) {
-    return run(host, cluster, job, Input.GENERATED);
+    return run(host, cluster, job, Input.GENERATED, host.nowNs());
   }
 
-  public static Import.Progress run(Host host, Cluster cluster, Import job, Input input) {
-    Importer importer = new Importer(host, cluster, job.name(), job.listener());
+  /** Takes when its caller began, since it saves no key that has been refused after that. */
+  public static Import.Progress run(
+      Host host, Cluster cluster, Import job, Input input, long beganNs) {
+    Importer importer = new Importer(host, cluster, job.name(), job.listener(), number -> beganNs);
     ImportCheck check = new ImportCheck(host, job, importer);
     Import.Progress passed = check.passSaved();
     if (!job.ordered() || (input != Input.STORED && !check.isMoreSaved())) {
@@ -134,7 +143,7 @@ public final class Importer {
    */
   public static long check(
       Host host, Cluster cluster, Import job, BiConsumer<ImportItem, EncodedRequest> unsaved) {
-    Importer importer = new Importer(host, cluster, job.name(), job.listener());
+    Importer importer = new Importer(host, cluster, job.name(), job.listener(), number -> 0);
     importer.onlyChecks = true;
     ImportCheck check = new ImportCheck(host, job, importer);
     long saved = check.passSaved().repeated();
@@ -144,17 +153,9 @@ public final class Importer {
 
   /** Asks the writer for {@link TxProtocol#MOST_UNINDEXED}, with an import's patience. */
   public static long mostUnindexed(Host host, Cluster cluster) {
-    Importer importer = new Importer(host, cluster, "", unused -> {});
-    return importer.patiently(asked -> {
-      try {
-        return importer.call(asked, TxProtocol.MOST_UNINDEXED, Unit.UNIT);
-      } catch (VarveException e) {
-        if (Dispatcher.isNotServed(e, TxProtocol.MOST_UNINDEXED)) {
-          return Long.MAX_VALUE; // A writer of 0.7.0 does not say.
-        }
-        throw e;
-      }
-    });
+    Importer importer = new Importer(host, cluster, "", unused -> {}, number -> 0);
+    return importer.patiently(
+        asked -> importer.callNew(asked, TxProtocol.MOST_UNINDEXED, Unit.UNIT, Long.MAX_VALUE));
   }
 
   private Import.Progress goOn(
@@ -196,6 +197,7 @@ public final class Importer {
         && !PlaceKeys.isShutOut(refused)) {
       refuse(invalid, PlaceKeys.shuttingAttempt(refused));
     }
+    refusals.hasShutOut(key);
   }
 
   /** Offers an invalid request until it has its verdict. */
@@ -305,6 +307,11 @@ public final class Importer {
     }
     // The input may be quiet for hours, which is no fault of the writer's.
     progressNs += host.nowNs() - startNs;
+    if (calls > 0) {
+      refusals
+          .firstOvertaken(entries, this::refusalAges, this::saved)
+          .ifPresent(entry -> stopAt(entry, entries));
+    }
     if (entries.isEmpty()) {
       return false;
     }
@@ -327,28 +334,32 @@ public final class Importer {
     return true;
   }
 
+  /** Ends the import once all before a transaction are saved. */
+  private void stopAt(ImportEncoder.Entry overtaken, List<ImportEncoder.Entry> due) {
+    due.removeIf(entry -> entry.number() >= overtaken.number());
+    toResend.clear();
+    VarveException why =
+        new VarveException(
+            ErrorCode.UNAVAILABLE,
+            "its key may have been refused since the import was given it, so it is not saved");
+    sourceFailure =
+        new VarveException(
+            why.code(), overtaken.item().place(overtaken.number(), why) + ": " + why.getMessage());
+  }
+
   private void receive() {
     Sent oldest = inFlight.element();
     TxProtocol.Loaded loaded;
-    Optional<ImportEncoder.Entry> overtaken = Optional.empty();
     try {
       loaded = awaitReply(oldest);
       if (oldest.call() == 0) {
-        overtaken = resends.firstOvertaken(toResend, this::refusalAges, this::saved);
+        refusals.learn(callNew(writer, SavedKeys.RECENT_REFUSALS, Unit.UNIT, NONE_KNOWN));
       }
     } catch (VarveException e) {
       turnFrom(writer, e);
       startAgain(0, e);
       return;
     }
-    overtaken.ifPresent(entry -> {
-      VarveException why =
-          new VarveException(
-              ErrorCode.UNAVAILABLE,
-              "its key may have been refused since it was first sent, so it is not sent again");
-      throw new VarveException(
-          why.code(), entry.item().place(entry.number(), why) + ": " + why.getMessage());
-    });
     advance(oldest.entries().subList(0, loaded.saved()), loaded);
     if (loaded.refusal() == null) {
       inFlight.remove();
@@ -373,13 +384,18 @@ public final class Importer {
     startAgain(loaded.saved(), refusal);
   }
 
-  /** Returns none from a writer of 0.7.0, so that an import outlasts an upgrade. */
   private long[] refusalAges(List<String> keys) {
+    return patiently(
+        asked -> callNew(asked, SavedKeys.REFUSAL_AGES, new SavedKeys(keys), new long[0]));
+  }
+
+  /** Makes a call that a writer of 0.7.0 does not serve, so that an import outlasts an upgrade. */
+  private <Q, R> R callNew(int asked, Rpc<Q, R> rpc, Q question, R unserved) {
     try {
-      return call(writer, SavedKeys.REFUSAL_AGES, new SavedKeys(keys));
+      return call(asked, rpc, question);
     } catch (VarveException e) {
-      if (Dispatcher.isNotServed(e, SavedKeys.REFUSAL_AGES)) {
-        return new long[0];
+      if (Dispatcher.isNotServed(e, rpc)) {
+        return unserved;
       }
       throw e;
     }
@@ -439,7 +455,6 @@ public final class Importer {
     if (saved.isEmpty()) {
       return;
     }
-    resends.remove(saved);
     Import.Mark mark = progress.saved();
     for (ImportEncoder.Entry entry : saved) {
       mark = entry.after(mark);
@@ -492,7 +507,6 @@ public final class Importer {
       Sent sent = inFlight.removeLast();
       List<ImportEncoder.Entry> entries =
           sent.entries().subList(inFlight.isEmpty() ? saved : 0, sent.entries().size());
-      resends.add(entries, sent.atNs());
       entries.reversed().forEach(toResend::addFirst);
     }
     newSession();

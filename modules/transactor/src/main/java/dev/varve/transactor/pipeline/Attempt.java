@@ -89,6 +89,8 @@ public final class Attempt implements Applier.Work {
   /** When it joined the queue that it is in. */
   long queuedNs;
 
+  long arrivedNs;
+
   /** Completes once it needs no further turn. */
   final CompletableFuture<Unit> judged = new CompletableFuture<>();
 

@@ -125,7 +125,11 @@ public final class RefusalGuard {
     if (attempt.origin instanceof Origin.Numbered(long own)) {
       if (own <= highest) {
         VarveException copy = refuseCopy(attempt, key, highest);
-        return attempt.slowVerdict == null ? copy : verdict;
+        // Senders go past a refusal that is older than their call, so one that came before this
+        // attempt does not end every earlier call, as a verdict must.
+        return attempt.slowVerdict != null && tickets.hasStoredSince(name.hash(), attempt.arrivedNs)
+            ? verdict
+            : copy;
       }
       number = own;
     }

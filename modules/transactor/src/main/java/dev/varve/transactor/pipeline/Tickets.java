@@ -2,6 +2,7 @@ package dev.varve.transactor.pipeline;
 
 import dev.varve.index.refusal.RefusedKey;
 import dev.varve.model.ConflictException;
+import dev.varve.tx.protocol.SavedKeys;
 import dev.varve.tx.protocol.TxProtocol;
 import dev.varve.tx.protocol.TxProtocol.Ticket;
 import java.util.LinkedHashMap;
@@ -28,6 +29,7 @@ public final class Tickets {
   private record Noted(long moment, long stored, long attempt) {}
 
   private static final int MOST_REFUSALS = 1 << 16;
+  private static final int MOST_LISTED = 1 << 12;
 
   private final long epoch;
   private final LongSupplier clockNs;
@@ -108,6 +110,21 @@ public final class Tickets {
   synchronized long minAgeMicros(String key) {
     long storedNs = startNs + last(RefusedKey.Name.hashOf(key)).stored;
     return Math.max(0, clockNs.getAsLong() - storedNs) / 1000;
+  }
+
+  /** Tells whether a key's last stored refusal came after some time of the clock. */
+  synchronized boolean hasStoredSince(long hash, long sinceNs) {
+    return last(hash).stored >= sinceNs - startNs;
+  }
+
+  synchronized SavedKeys.Recent recent() {
+    long[] hashes =
+        refusals.sequencedKeySet().reversed().stream()
+            .limit(MOST_LISTED)
+            .mapToLong(Long::longValue)
+            .toArray();
+    long since = hashes.length < MOST_LISTED ? horizon : last(hashes[MOST_LISTED - 1]).moment;
+    return new SavedKeys.Recent(hashes, Math.max(0, clockNs.getAsLong() - startNs - since) / 1000);
   }
 
   private Noted last(long hash) {

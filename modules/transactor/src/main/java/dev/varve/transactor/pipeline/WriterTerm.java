@@ -241,6 +241,10 @@ public final class WriterTerm {
     return sync().thenApply(_ -> tickets.age(refused, askedNs));
   }
 
+  public CompletableFuture<SavedKeys.Recent> recentRefusals() {
+    return CompletableFuture.completedFuture(tickets.recent());
+  }
+
   public CompletableFuture<long[]> ages(SavedKeys keys) {
     return host.spawn(() -> {
       try {
@@ -302,6 +306,7 @@ public final class WriterTerm {
     if (verdict instanceof Admission.Admit) {
       attempt.countIn(admission.backlog);
     }
+    attempt.arrivedNs = arrivedNs;
     attempt.sending = sending;
     attempt.mayBeRefused = true;
     long leftNs = sending.leftNs();

@@ -8,6 +8,7 @@ import dev.varve.model.Scan;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Unit;
 import dev.varve.tx.Slices;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,14 @@ public record SavedKeys(List<String> keys) {
   /** Gives how many microseconds ago each key was last refused at least, or -1 if it never was. */
   public static final Rpc<SavedKeys, long[]> REFUSAL_AGES =
       Rpc.restricted("tx.refusalAges", SavedKeys.class, long[].class, Role.PEER);
+
+  /** Has the hash of every key that was refused in the last so many microseconds. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  public record Recent(long[] hashes, long micros) {}
+
+  /** Spares an import asking for the {@link #REFUSAL_AGES} of all its keys. */
+  public static final Rpc<Unit, Recent> RECENT_REFUSALS =
+      Rpc.restricted("tx.recentRefusals", Unit.class, Recent.class, Role.PEER);
 
   /** The user and the reason of a committed transaction, which its digest covers. */
   public record Labels(@Nullable String user, @Nullable String reason) {
