@@ -140,11 +140,6 @@ class ReferenceTest {
       // It fails on a malformed text or pair, as any function may fail on a row.
       return;
     }
-    if (manner != Manner.SOUND
-        && outcome.toString().matches("(?s).*would count .*(alike|apart as).*")) {
-      // The run itself finds that two branches or members give equal values.
-      return;
-    }
     count(outcome.refusal != null ? "refused" : outcome.rows.isEmpty() ? "empty" : "with rows");
     if (manner == Manner.SOUND || (manner == Manner.BARE && outcome.refusal == null)) {
       Question meant = draft.meant();
@@ -156,7 +151,7 @@ class ReferenceTest {
     expect(outcome.agreesWith(reordered), "ORDER", question, outcome, reordered + " from " + other);
     Outcome withNoRows = ask(empty, question);
     expect(
-        (outcome.refusal == null) == (withNoRows.refusal == null),
+        (outcome.refusal == null) == (withNoRows.refusal == null) || isDeserved(outcome, draft),
         "ROWS DECIDE",
         question,
         outcome,
@@ -174,6 +169,16 @@ class ReferenceTest {
             "invalid: " + mistake.remedy());
       }
     }
+  }
+
+  /** The rows may refuse a total only if the reference too finds two equal amounts in them. */
+  private boolean isDeserved(Outcome outcome, Draft draft) {
+    return outcome.toString().contains("would count equal values once")
+        && draft
+            .clashes()
+            .filter(
+                clashes -> !Reference.rows(facts, clashes.query(), clashes.arguments()).isEmpty())
+            .isPresent();
   }
 
   private void count(String what) {

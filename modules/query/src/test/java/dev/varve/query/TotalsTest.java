@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -24,23 +25,32 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A total is refused, or equals a sum over a model's facts, also with the {@code :with} that a
- * refusal advises. {@code -Dseeds=10000} runs more.
+ * A total is refused, or equals a sum over a model's facts, and so does the query that a refusal
+ * advises. {@code -Dseeds=10000} runs more.
  */
 class TotalsTest {
   private static final int SEEDS = Integer.getInteger("seeds", 30);
   private static final int QUERIES_A_SEED = 25;
+  private static final int MOST_REMEDIES = 6;
   private static final Pattern ADVICE = Pattern.compile("write :with ([ ?\\w]+)$");
+  private static final Pattern ALONE =
+      Pattern.compile(
+          "\\(sum \\?y(\\d)\\) would .* of its own, with (?:no :with|:with ([ ?\\w]+))$");
+  private static final Pattern NEEDS_CLAIM = Pattern.compile("\\?n\\b|get-else");
   private static final String SCHEMA =
       """
       [{:db/ident :claim/paid :db/valueType "bigdec" :db/cardinality "one"}
        {:db/ident :claim/fees :db/valueType "bigdec" :db/cardinality "many"}
        {:db/ident :claim/split :db/valueType "tuple" :db/tupleType "bigdec" :db/cardinality "one"}
        {:db/ident :claim/lines :db/valueType "tuple" :db/tupleTypes ["long" "bigdec"] :db/cardinality "many"}
+       {:db/ident :claim/stage :db/valueType "ref" :db/cardinality "one"}
+       {:db/ident :claim/after :db/valueType "ref" :db/cardinality "one"}
+       {:db/ident :open} {:db/ident :closed}
        {:db/ident :part/amount :db/valueType "bigdec" :db/cardinality "one"}]
       """;
   private static final String RULES =
@@ -51,6 +61,14 @@ class TotalsTest {
        [(owed ?c ?p ?x) [?c :part/amount ?x] [(identity ?c) ?p]]
        [(owed ?c ?p ?x) [?c :claim/parts ?m] (owed ?m ?p ?x)]
        [(either ?x ?y) [(pos? ?x)] [(identity ?x) ?y]] [(either ?x ?y) [(neg? ?x)] [(- ?x) ?y]]
+       [(depth ?c ?d) [?c :claim/number 1] [(ground 1) ?d]]
+       [(depth ?c ?d) [?c :claim/after ?up] (depth ?up ?e) [(inc ?e) ?d]]
+       [(flat ?c ?x) [?c :claim/number 1] [(ground 7) ?x]]
+       [(flat ?c ?x) [?c :claim/after ?up] (flat ?up ?x)]
+       [(grown ?c ?o ?x) [?c :claim/number 1] [?c :claim/paid ?x] [(identity ?c) ?o]]
+       [(grown ?c ?o ?x) [?c :claim/after ?up] (grown ?up ?o ?e) [(inc ?e) ?x]]
+       [(ours ?c) [?c :claim/status :open]] [(ours ?c) [?c :claim/status :closed]]
+       [(line ?n ?i ?x) [?n ?i ?x]]
        [(same ?x ?y) [(identity ?x) ?y]]]
       """;
 
@@ -71,7 +89,14 @@ class TotalsTest {
    */
   private record Route(String clauses, String with, Function<Claim, List<Long>> amounts) {}
 
+  /** One aggregate of a query, with the model's result for each group. */
+  private record Column(String text, Route route, Map<String, Long> results) {}
+
   private record Step(String clauses, LongUnaryOperator function) {}
+
+  /** Beside another route, it would count for that one's entities too. */
+  private static final Route FLAT_FEE =
+      new Route("(ours ?c) [(ground 7) ?x#]", "", c -> List.of(7L));
 
   private static final List<Step> STEPS =
       List.of(
@@ -105,12 +130,86 @@ class TotalsTest {
     assertThat(answered).isGreaterThan(SEEDS * QUERIES_A_SEED / 3);
   }
 
+  /** Only the user knows which of several entities a constant is for, so each reading is given. */
+  @Test
+  void aRefusalGivesBothReadings() {
+    allEqual = true;
+    start(1);
+    String parts = "[?c :claim/parts ?p] [(ground 7) ?x]";
+    assertThat(ask("(sum ?x)", "", parts))
+        .contains("only some of ?c ?p")
+        .endsWith("write :with ?c ?p");
+    assertThat(ask("(sum ?x) (count ?p)", "?c", parts))
+        .contains("alone with :with ?c ?p")
+        .endsWith("its own, with :with ?c");
+    assertThat(ask("(sum ?x)", "?c", parts)).isEqualTo("" + 7 * claims.size());
+    long count = claims.stream().mapToLong(claim -> claim.parts.size()).sum();
+    assertThat(ask("(sum ?x)", "?c ?p", parts)).isEqualTo("" + 7 * count);
+
+    assertThat(
+            ask("(sum ?x) (count ?c)", "", "[[:claim/number 1] :claim/paid ?x] [?c :claim/paid]"))
+        .endsWith("its own, with no :with");
+
+    String rate = "(and [?c :claim/paid ?r] [(* ?r 2) ?x] %s)";
+    String both = "(or-join [?c ?x %s] " + rate + rate + ")";
+    assertThat(ask("(sum ?x)", "?c", both.formatted("", "", "")))
+        .contains("compute it outside them")
+        .endsWith("write :with ?c ?label");
+    assertThat(
+            ask(
+                "(sum ?x)",
+                "?c ?label",
+                both.formatted("?label", "[(ground 1) ?label]", "[(ground 2) ?label]")))
+        .isEqualTo("" + 4 * last * claims.size());
+    assertThat(ask("(sum ?x)", "", "(flat ?c ?x)")).endsWith("once: write :with ?c");
+    assertThat(ask("(sum ?x)", "", "(flat _ ?x)")).contains("would count equal values once");
+  }
+
   private List<Route> routes() {
     Function<Claim, List<Long>> both = c -> List.of(c.reserve, c.paid);
     Function<Claim, List<Long>> fee = c -> List.of(c.open ? openFee : closedFee);
     String two = "[?c :claim/reserve ?a#] [?c :claim/paid ?b#] ";
     String status = "[?c :claim/status ?s#] ";
+    String stage = "[?c :claim/stage ?e#] ";
+    String overlapping =
+        "(or-join [?c ?x#] (and [?c :claim/status] %s) (and [?c :claim/status :open] %s))";
+    String rounded = "[?c :claim/paid ?r] [(round ?r 2) ?x#]";
+    String orElse = "[(get-else $ ?c :claim/paid 0) ?x#]";
+    String twice = "[?c :claim/paid ?r] [(* ?r 2) ?x#]";
+    String less =
+        "[?c :claim/%s ?a] [?c :claim/%s ?b] [(- ?a ?b) ?d] [?c :claim/paid ?p] [(max ?d ?p) ?x#]";
     return List.of(
+        new Route(stage + "[?e# :db/ident ?s#] [$fees ?s# ?x#]", "", fee),
+        new Route(
+            stage
+                + """
+                (or (and [?e# :db/ident :open] [(ground %dM) ?x#]) (and [?e# :db/ident :closed] [(ground %dM) ?x#]))\
+                """
+                    .formatted(openFee, closedFee),
+            "",
+            fee),
+        new Route("(depth ?c ?x#)", "", c -> List.of(depth(c))),
+        new Route("(flat ?c ?x#)", "", c -> List.of(7L)),
+        new Route("(grown ?c ?o# ?x#)", null, c -> List.of(claims.getLast().paid + depth(c) - 1)),
+        new Route(overlapping.formatted(orElse, orElse), "", c -> List.of(c.paid)),
+        new Route(overlapping.formatted(orElse, "[?c :claim/paid ?x#]"), "", c -> List.of(c.paid)),
+        new Route(
+            overlapping.formatted(rounded, rounded.replace("?r ", "?q ").replace("?r]", "?q]")),
+            "",
+            c -> List.of(c.paid)),
+        new Route(
+            overlapping.formatted(twice, twice),
+            null,
+            c -> Collections.nCopies(c.open ? 2 : 1, 2 * c.paid)),
+        new Route(
+            overlapping.formatted(
+                less.formatted("paid", "reserve"), less.formatted("reserve", "paid")),
+            null,
+            c -> Collections.nCopies(c.open ? 2 : 1, c.paid)),
+        new Route(
+            "(or ($bank line ?n ?i# ?x#) ($again line ?n ?i# ?x#))",
+            null,
+            c -> concat(c.parts, c.parts)),
         new Route("[?c :claim/reserve ?x#]", "", c -> List.of(c.reserve)),
         new Route("[(get-else $ ?c :claim/paid 0) ?x#]", "", c -> List.of(c.paid)),
         new Route(
@@ -180,74 +279,98 @@ class TotalsTest {
 
   private void check() {
     boolean byStatus = random.nextBoolean();
-    List<String> columns = new ArrayList<>();
-    StringBuilder where = new StringBuilder("[?c :claim/number ?n] [?c :claim/status ?status]");
+    List<Column> columns = new ArrayList<>();
+    StringBuilder where = new StringBuilder();
     List<String> right = new ArrayList<>(List.of("?c"));
-    List<Map<String, Long>> sums = new ArrayList<>();
-    boolean canBeAsked = true;
-    List<Route> drawn = new ArrayList<>();
-    List<Step> steps = new ArrayList<>();
-    for (int i = random.nextInt(3) == 0 ? 2 : 1; i > 0; i--) {
-      Route route = pick(routes());
+    int width = random.nextInt(3) == 0 ? 2 : 1;
+    for (int i = 1; i <= width; i++) {
+      Route route = width == 1 && random.nextInt(20) == 0 ? FLAT_FEE : pick(routes());
       Step step = pick(STEPS);
-      drawn.add(route);
-      steps.add(step);
       where.append((" " + route.clauses + " " + step.clauses).replace("#", "" + i));
-      columns.add((columns.isEmpty() || random.nextBoolean() ? "(sum ?y" : "(max ?y") + i + ")");
-      canBeAsked &= route.with != null;
+      boolean isSum = i == 1 || random.nextBoolean();
+      Map<String, Long> results = new TreeMap<>();
+      for (Claim claim : claims) {
+        for (long amount : route.amounts.apply(claim)) {
+          results.merge(
+              group(claim, byStatus),
+              step.function.applyAsLong(amount),
+              isSum ? Long::sum : Math::max);
+        }
+      }
+      columns.add(new Column((isSum ? "(sum ?y" : "(max ?y") + i + ")", route, results));
       if (route.with != null) {
         Collections.addAll(right, route.with.replace("#", "" + i).split(" "));
       }
     }
-    for (int i = 0; i < columns.size(); i++) {
-      Map<String, Long> sum = new TreeMap<>();
-      boolean isSum = columns.get(i).startsWith("(sum");
-      for (Claim claim : claims) {
-        for (long amount : drawn.get(i).amounts.apply(claim)) {
-          sum.merge(
-              byStatus ? (claim.open ? ":open" : ":closed") : "",
-              steps.get(i).function.applyAsLong(amount),
-              isSum ? Long::sum : Math::max);
-        }
-      }
-      sums.add(sum);
+    // A pattern of the query's own could hide that a rule's entities are not seen.
+    if (byStatus
+        || NEEDS_CLAIM.matcher(where).find()
+        || !where.toString().contains("?c ")
+        || random.nextBoolean()) {
+      where.append(" [?c :claim/number ?n] [?c :claim/status ?status]");
     }
-    String expected =
-        sums.getFirst().keySet().stream()
-            .map(key -> key + sums.stream().map(sum -> " " + sum.get(key)).collect(joining()))
-            .map(String::strip)
-            .collect(joining(";"));
-    String find = (byStatus ? "?status " : "") + String.join(" ", columns);
     // Leaving the claim out of a :with that has something else asks for another total.
     String some =
         right.stream()
             .filter(with -> with.equals("?c") || random.nextBoolean())
             .collect(joining(" "));
-    for (String with : List.of("", some, String.join(" ", right))) {
-      String outcome = ask(find, with, where);
-      boolean mustAnswer =
-          canBeAsked && columns.size() == 1 && with.equals(String.join(" ", right));
-      for (int tries = 0; tries < 3 && outcome.startsWith("invalid") && !mustAnswer; tries++) {
-        Matcher advice = ADVICE.matcher(outcome);
-        if (!advice.find() || outcome.contains(", and write")) {
-          break;
-        }
-        mustAnswer = canBeAsked && columns.size() == 1;
-        with = advice.group(1);
-        outcome = ask(find, with, where);
-      }
-      if (!outcome.equals(expected) && (mustAnswer || !outcome.contains(" would count "))) {
-        findings.add(
-            "%s :with %s :where %s%n  gave %s, and not %s%n"
-                .formatted(find, with, where, outcome, expected));
-      }
-      answered += outcome.equals(expected) && with.contains("?c") ? 1 : 0;
+    String all = String.join(" ", right);
+    for (String with : List.of("", some, all)) {
+      follow(byStatus, columns, with, where.toString(), with.equals(all), MOST_REMEDIES);
     }
+  }
+
+  /**
+   * Holds a query to the model, or else the query that its refusal advises.
+   *
+   * @param isComplete whether the :with has all that any can have
+   */
+  private void follow(
+      boolean byStatus,
+      List<Column> columns,
+      String with,
+      String where,
+      boolean isComplete,
+      int remedies) {
+    String find =
+        (byStatus ? "?status " : "") + columns.stream().map(Column::text).collect(joining(" "));
+    String expected =
+        columns.getFirst().results.keySet().stream()
+            .map(key ->
+                key + columns.stream().map(one -> " " + one.results.get(key)).collect(joining()))
+            .map(String::strip)
+            .collect(joining(";"));
+    String outcome = ask(find, with, where);
+    boolean mustAnswer = isComplete && columns.size() == 1 && columns.getFirst().route.with != null;
+    Matcher advice = ADVICE.matcher(outcome);
+    Matcher alone = ALONE.matcher(outcome);
+    if (outcome.equals(expected)) {
+      answered += with.contains("?c") ? 1 : 0;
+    } else if (mustAnswer || remedies == 0 || !outcome.contains(" would count ")) {
+      findings.add(
+          "%s :with %s :where %s%n  gave %s, and not %s%n"
+              .formatted(find, with, where, outcome, expected));
+    } else if (alone.find()) {
+      Column column = columns.get(Integer.parseInt(alone.group(1)) - 1);
+      follow(
+          byStatus,
+          List.of(column),
+          Objects.requireNonNullElse(alone.group(2), ""),
+          where,
+          false,
+          remedies - 1);
+    } else if (advice.find() && !outcome.contains(", and write")) {
+      follow(byStatus, columns, advice.group(1), where, true, remedies - 1);
+    }
+  }
+
+  private static String group(Claim claim, boolean byStatus) {
+    return byStatus ? (claim.open ? ":open" : ":closed") : "";
   }
 
   private String ask(String find, String with, CharSequence where) {
     String query =
-        "[:find %s %s :in $ $h %% $bank $fees ?lists ?fees :where %s]"
+        "[:find %s %s :in $ $h %% $bank $again $fees ?lists ?fees :where %s]"
             .formatted(find, with.isBlank() ? "" : ":with " + with, where);
     List<List<?>> bank = new ArrayList<>();
     Map<Long, List<BigDecimal>> lists = new TreeMap<>();
@@ -260,6 +383,7 @@ class TotalsTest {
             new Source.Facts(desk.live.latest(), false),
             new Source.Facts(desk.live.latest(), true),
             RULES,
+            bank,
             bank,
             List.of(List.of("open", openFee + ".0"), List.of("closed", closedFee + ".0")),
             lists,
@@ -306,13 +430,18 @@ class TotalsTest {
     desk.transact(claims.stream().map(TotalsTest::opened).collect(joining(" ", "[", "]")));
     desk.transact(
         claims.stream()
-            .map(c -> "{:claim/number %d :claim/reserve %dM}".formatted(c.number, c.reserve))
+            .map(c ->
+                "{:claim/number %d :claim/reserve %dM %s}"
+                    .formatted(
+                        c.number,
+                        c.reserve,
+                        c.number == 1 ? "" : ":claim/after [:claim/number " + c.number / 2 + "]"))
             .collect(joining(" ", "[", "]")));
   }
 
   private static String opened(Claim c) {
     return """
-    {:claim/number %d :claim/status %s :claim/reserve %dM :claim/paid %dM :claim/fees %s
+    {:claim/number %d :claim/status %s :claim/stage %2$s :claim/reserve %dM :claim/paid %dM :claim/fees %s
      :claim/split %s :claim/lines [%s] :claim/parts [%s]}\
     """
         .formatted(
@@ -326,6 +455,11 @@ class TotalsTest {
                 .mapToObj(i -> "[%d %d]".formatted(i, c.split.get(i)))
                 .collect(joining()),
             c.parts.stream().map(part -> "{:part/amount " + part + "}").collect(joining()));
+  }
+
+  /** The claims make a binary tree under number 1. */
+  private static long depth(Claim claim) {
+    return Long.toBinaryString(claim.number).length();
   }
 
   private long amount() {

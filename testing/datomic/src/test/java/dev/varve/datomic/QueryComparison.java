@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -31,6 +32,7 @@ final class QueryComparison {
   private static final int MAX_ROWS = 600;
   private static final Pattern REMEDY =
       Pattern.compile("(?:once:|Otherwise) write (:with[ ?\\w]+)");
+  private static final Pattern VARIABLE = Pattern.compile("\\?\\w+");
   private static final Pattern ALONE =
       Pattern.compile("(\\(\\w+ \\S+\\)) would .* of its own, with (?:no :with|(:with[ ?\\w]+))");
 
@@ -172,23 +174,40 @@ final class QueryComparison {
       draft.features.add(":with");
     }
     finish(question, varve, draft.features, form, !datomic.refused() && !rows.isEmpty());
-    compareRemedied(elements, varve);
+    followRemedy(elements, with, varve);
   }
 
   /** A total that Varve refused has to run in the way that the refusal gave. */
-  private void compareRemedied(List<String> elements, Outcome refused) {
+  private void followRemedy(List<String> elements, String first, Outcome refused) {
     Matcher with = REMEDY.matcher(refused.refused() ? refused.refusal() : "");
     Matcher alone = ALONE.matcher(refused.refused() ? refused.refusal() : "");
     if (with.find()) {
       compareRemedied(elements, with.group(1));
     } else if (alone.find()) {
-      compareRemedied(
+      List<String> own =
           elements.stream()
               .filter(one ->
                   one.equals(alone.group(1)) || one.startsWith("?") || one.startsWith("(pull"))
-              .toList(),
-          Objects.requireNonNullElse(alone.group(2), ""));
+              .toList();
+      String once = Objects.requireNonNullElse(alone.group(2), "");
+      if (rowsOf(elements + first + once) <= rowsOf(own + once)) {
+        report.mismatch(
+            origin + " " + draft.ask(view, String.join(" ", elements) + " " + first),
+            "(no value repeats)",
+            refused);
+      }
+      compareRemedied(own, once);
     }
+  }
+
+  /** Returns how many rows Datomic has of the variables in a text. */
+  private int rowsOf(String text) {
+    List<String> variables =
+        VARIABLE.matcher(text).results().map(MatchResult::group).distinct().toList();
+    Question question =
+        draft.ask(view, String.join(" ", variables)).withRepeatsById(translator).withoutEquals();
+    Outcome rows = new Reference(translator, draft, variables).ask(question, "relation");
+    return rows.refused() ? 0 : ((Collection<?>) rows.answer()).size();
   }
 
   private void compareRemedied(List<String> elements, String with) {
@@ -198,7 +217,7 @@ final class QueryComparison {
         answer -> Answers.unordered(new Answers.Bag((Collection<?>) answer));
     Outcome varve = question.askVarve().map(bag);
     if (varve.refused() && ALONE.matcher(varve.refusal()).find()) {
-      compareRemedied(elements, varve);
+      followRemedy(elements, with, varve);
     } else if (varve.refused() && !varve.refusal().contains(" are alike")) {
       report.mismatch(origin + " with its remedy " + question, "(an answer)", varve);
     } else {

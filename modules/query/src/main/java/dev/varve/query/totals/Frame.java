@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +54,11 @@ final class Frame {
   /** The source that a use of the same recursion gives. */
   Term.@Nullable Variable recurring;
 
+  /** The parameter that the use asks for. */
+  @Nullable Term value;
+
   private final List<Symbol> variables;
+  private final Map<Term, Integer> operands = new HashMap<>();
 
   Frame(Body written, Clause.@Nullable Use use, @Nullable Frame caller) {
     this.written = written;
@@ -80,10 +85,23 @@ final class Frame {
   }
 
   /** Returns what two bodies share if the same variables name the same source in both. */
-  Set<Object> kind() {
-    Set<Object> kind = new HashSet<>(marks);
+  List<Object> kind() {
+    List<Object> kind = new ArrayList<>(marks);
     asks.forEach(ask -> kind.add(written.head().indexOf(ask.term())));
     return kind;
+  }
+
+  /** Returns how a call makes a value, whatever the body's variables are called. */
+  List<Object> shape(Clause.Call call, Term value) {
+    List<Object> shape = new ArrayList<>(List.of(call.function().name(), call.source()));
+    for (Term arg : call.args()) {
+      shape.add(
+          arg instanceof Term.Variable
+              ? operands.computeIfAbsent(arg, unused -> operands.size())
+              : arg);
+    }
+    shape.add(Objects.requireNonNull(call.binding()).terms().indexOf(value));
+    return shape;
   }
 
   Term.Variable newSource() {

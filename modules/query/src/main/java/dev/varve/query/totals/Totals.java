@@ -4,6 +4,7 @@ import dev.varve.model.Attribute;
 import dev.varve.model.Symbol;
 import dev.varve.model.VarveException;
 import dev.varve.query.ast.Body;
+import dev.varve.query.ast.Clause;
 import dev.varve.query.ast.Context;
 import dev.varve.query.ast.Find;
 import dev.varve.query.result.Watch;
@@ -18,8 +19,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,10 +96,16 @@ public final class Totals {
   /**
    * Returns the check of some given rows once they are converted, or null if no total takes them.
    *
-   * @param rows the place of an argument, or the text of a pattern that reads a list of tuples
+   * @param rows the place of an argument, or the {@link #keyOf} a pattern that reads a list of
+   *     tuples
    */
   public @Nullable Consumer<List<Object>> checkOf(Object rows) {
     return givenRows.get(rows);
+  }
+
+  /** One rule may read several lists by the same text. */
+  public static Object keyOf(Clause.Pattern pattern) {
+    return List.of(pattern.source(), pattern.text());
   }
 
   /** Throws if the text shows that a total would lose values. */
@@ -134,18 +141,8 @@ public final class Totals {
     source.or(Term.slots(query.groups()));
     source.set(total.variable().slot());
     String repeats = total.text() + " would count one value several times";
-    if (query.aggregatesSeveral() && !trace.source().isEmpty()) {
-      String with =
-          String.join(
-              " ",
-              trace.named(
-                  term -> !query.groups().contains(term) && !term.equals(total.variable())));
-      watch(
-          source,
-          head,
-          repeats
-              + ", for the rows of another aggregate: ask for it in a query of its own, with "
-              + (with.isEmpty() ? "no :with" : ":with " + with));
+    if (query.aggregatesSeveral() && (trace.isStored() || !trace.source().isEmpty())) {
+      watch(source, head, repeats + ", for the rows of another aggregate: " + alone(total, trace));
     } else if (trace.uneven != null) {
       // A variable of :with that no source needs asks for the value once for each of its own.
       query.find().with().stream()
@@ -153,6 +150,18 @@ public final class Totals {
           .forEach(one -> source.set(one.slot()));
       watch(source, head, repeats + ": " + oneEntity(trace.uneven));
     }
+  }
+
+  /** A stage's fee for each claim has the same shape as a claim's reserve for each payment. */
+  private String alone(Find.Aggregated total, Trace trace) {
+    Predicate<Term> fits = term -> !query.groups().contains(term) && !term.equals(total.variable());
+    List<String> once = trace.named(fits);
+    Set<String> each = new LinkedHashSet<>(once);
+    query.find().variables().stream().filter(fits).forEach(one -> each.add(one.name().text()));
+    return "if that is meant, ask for it alone with :with %s. To count it once, ask for it in a query of its own, with %s"
+        .formatted(
+            String.join(" ", each),
+            once.isEmpty() ? "no :with" : ":with " + String.join(" ", once));
   }
 
   private void watch(BitSet key, BitSet rest, String refusal) {
@@ -167,6 +176,7 @@ public final class Totals {
   private String remedy(List<Trace> traces) {
     Set<String> steps = new LinkedHashSet<>();
     Set<String> with = new LinkedHashSet<>();
+    Set<String> readings = new LinkedHashSet<>();
     query.find().with().forEach(one -> with.add(one.name().text()));
     for (Trace trace : traces) {
       if (trace.merging != null && trace.missing.isEmpty()) {
@@ -174,8 +184,19 @@ public final class Totals {
       }
       steps.addAll(trace.steps);
       with.addAll(trace.missing);
-      with.addAll(trace.named(term -> !query.isApart(term)));
-      if (trace.missing.isEmpty()) {
+      List<String> named = trace.named(term -> !query.isApart(term));
+      with.addAll(named);
+      if (trace.picked != null) {
+        readings.add("to take each given row just once, put " + trace.picked + " in :with");
+      } else if (trace.isUnowned && named.size() > 1) {
+        readings.add(
+            "to count it for only some of " + String.join(" ", named) + ", put those in :with");
+      }
+      if (trace.missing.isEmpty() && (!trace.recurs || named.isEmpty())) {
+        if (trace.hasHiddenBranches()) {
+          readings.add(
+              "if branches that overlap mean one value, compute it outside them or let only one match");
+        }
         trace
             .unnamed()
             .forEach((name, step) -> {
@@ -184,14 +205,7 @@ public final class Totals {
             });
       }
     }
-    String otherwise =
-        traces.stream()
-            .flatMap(trace -> Stream.ofNullable(trace.picked))
-            .map(column ->
-                "to take each given row just once, put " + column + " in :with. Otherwise ")
-            .findFirst()
-            .orElse("");
-    return otherwise
+    return (readings.isEmpty() ? "" : String.join("; ", readings) + ". Otherwise ")
         + steps.stream().map(step -> step + ", and ").collect(Collectors.joining())
         + "write :with "
         + String.join(" ", with);

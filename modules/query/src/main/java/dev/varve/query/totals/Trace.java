@@ -61,6 +61,8 @@ final class Trace {
     }
   }
 
+  private static final Set<String> ARITHMETIC = Set.of("+", "-", "*", "/", "quot");
+
   private record Branch(Frame frame, Origin origin) {}
 
   /** A rule that gives its source, and the parameters that name it without that, if any do. */
@@ -94,6 +96,12 @@ final class Trace {
   /** The column of a given row that several facts may pick. */
   @Nullable String picked;
 
+  /** Whether nothing says which of the query's entities a given value counts for. */
+  boolean isUnowned;
+
+  /** Whether a recursion gives a value of its own to each of its results. */
+  boolean recurs;
+
   private final Totals.Query query;
   private final Find.Aggregated total;
   private final boolean ofDistinct;
@@ -102,7 +110,7 @@ final class Trace {
   private final Origin origin;
   private final Map<List<Object>, Traced> rules = new HashMap<>();
   private final Map<List<Object>, List<Branch>> visits = new HashMap<>();
-  private final Map<Set<Object>, Long> labels = new HashMap<>();
+  private final Map<List<Object>, Long> labels = new HashMap<>();
   private final Map<Term, String> branching = new HashMap<>();
 
   /**
@@ -117,10 +125,18 @@ final class Trace {
     this.picks = picks;
     this.top = new Frame(body, null, null);
     this.origin = orAnyMatch(top, follow(top, total.variable(), Way.UNCHANGED));
+    if (top.source.isEmpty() && !origin.stored()) {
+      // A constant counts once for each value of the variables of :with.
+      query.find().with().forEach(top::keep);
+    }
   }
 
   boolean isStored() {
     return origin.stored();
+  }
+
+  boolean hasHiddenBranches() {
+    return !branching.isEmpty();
   }
 
   boolean isLacking() {
@@ -150,7 +166,11 @@ final class Trace {
   /** Returns a name for each of the others, with what it takes to bind that. */
   Map<String, String> unnamed() {
     Map<String, String> all = new LinkedHashMap<>();
+    Set<String> uses = new HashSet<>();
     for (Term.Variable one : top.source.stream().filter(one -> !isNamed(one)).toList()) {
+      if (branching.containsKey(one) && !uses.add(branching.get(one))) {
+        continue;
+      }
       String name =
           branching.containsKey(one)
               ? "?label" + (all.isEmpty() ? "" : all.size())
@@ -199,9 +219,11 @@ final class Trace {
     } else if (!found.stored()) {
       found = found.and(given(frame, value));
     }
-    if (!found.stored()
-        && !(isEntity && way == Way.PICKS)
-        && frame.written.head().contains(value)) {
+    // An entity that is only named, such as a stage, picks for whichever facts lead to it.
+    boolean picksForItself =
+        way == Way.PICKS
+            && facts(frame).anyMatch(one -> one.at(Probe.E).equals(value) && !isName(frame, one));
+    if (!found.stored() && !picksForItself && frame.written.head().contains(value)) {
       frame.asks.add(new Step(value, way));
     }
     found = isEntity ? found.and(Origin.STORED) : found;
@@ -238,6 +260,7 @@ final class Trace {
         && isValue
         && attribute != null
         && attribute.isUnique()
+        && !isName(frame, fact)
         && !isHistory(fact)) {
       frame.keep(value);
       return Origin.STORED;
@@ -272,7 +295,7 @@ final class Trace {
     for (int i = 0; i < frame.written.clauses().size(); i++) {
       Clause clause = frame.written.clauses().get(i);
       if (clause instanceof Clause.Call call && call.binds().get(value.slot())) {
-        found = found.and(call(frame, i, call, way));
+        found = found.and(call(frame, i, call, value, way));
       } else if (clause instanceof Clause.Use use
           && !use.negated()
           && use.args().contains(value)
@@ -283,10 +306,9 @@ final class Trace {
     return found;
   }
 
-  private Origin call(Frame frame, int index, Clause.Call call, Way way) {
+  private Origin call(Frame frame, int index, Clause.Call call, Term value, Way way) {
     Way inner = way == Way.UNCHANGED && Frame.copy(call) == null ? Way.IN_CALL : way;
-    // What two branches compute is two values, even from one fact.
-    frame.marks.add(frame);
+    mark(frame, call, value);
     Origin found = Origin.GIVEN;
     if (call.function().name().startsWith("get-")) {
       boolean inText = way != Way.PICKS;
@@ -308,21 +330,41 @@ final class Trace {
     return found.and(row(frame, call.binding().terms(), !found.stored()));
   }
 
+  /**
+   * Two branches that compute the same from one fact give one value. But a fee or a rate is its
+   * branch's own, even if another branch has an equal one.
+   */
+  private void mark(Frame frame, Clause.Call call, Term value) {
+    String function = call.function().name();
+    long constants = call.args().stream().filter(Term.Constant.class::isInstance).count();
+    if (picks
+        || constants == call.args().size()
+        || (constants > 0 && ARITHMETIC.contains(function))) {
+      frame.marks.add(frame);
+    } else if (function.equals("get-else")) {
+      frame.marks.add(call.source());
+    } else if (Frame.copy(call) == null) {
+      frame.marks.add(frame.shape(call, value));
+    }
+  }
+
   /** Follows the lists of tuples and the arguments that bind a variable. */
   private Origin given(Frame frame, Term.Variable value) {
-    Map<Object, List<Term>> rows = new LinkedHashMap<>();
+    List<Map.Entry<Object, List<Term>>> rows = new ArrayList<>();
     for (Clause clause : frame.clauses) {
       if (clause instanceof Clause.Pattern pattern && source(pattern) instanceof Source.Tuples) {
-        rows.put(pattern.text(), pattern.terms());
+        rows.add(Map.entry(Totals.keyOf(pattern), pattern.terms()));
       }
     }
     for (int i = 0; frame.caller == null && i < query.arguments().size(); i++) {
-      rows.put(i, query.singles().get(value.slot()) ? List.of() : query.arguments().get(i));
+      rows.add(
+          Map.entry(i, query.singles().get(value.slot()) ? List.of() : query.arguments().get(i)));
     }
-    rows.values().removeIf(terms -> !terms.contains(value));
+    rows.removeIf(row -> !row.getValue().contains(value));
     Origin found = Origin.GIVEN;
-    for (Map.Entry<Object, List<Term>> each : rows.entrySet()) {
+    for (Map.Entry<Object, List<Term>> each : rows) {
       frame.marks.add(each.getKey());
+      each.getValue().stream().filter(Term.Constant.class::isInstance).forEach(frame::keep);
       frame.keep(value);
       if (isTaken(frame, value)) {
         givenRows.put(each.getKey(), each.getValue());
@@ -341,7 +383,9 @@ final class Trace {
         continue;
       }
       Origin own = pick(frame, column);
-      for (Clause clause : own.stored() ? List.<Clause>of() : frame.written.clauses()) {
+      // A column that only a test ties to facts is in :with to tell equal rows apart.
+      boolean isPicked = own.stored() && !(query.aggregatesSeveral() && isInWith(frame, column));
+      for (Clause clause : isPicked ? List.<Clause>of() : frame.written.clauses()) {
         if (clause instanceof Clause.Call test
             && test.binding() == null
             && test.args().contains(column)) {
@@ -378,11 +422,54 @@ final class Trace {
   /** If nothing says what a given value counts for, any entity of its body may be meant. */
   private Origin orAnyMatch(Frame frame, Origin found) {
     if (picks && !found.stored() && query.find().with().isEmpty()) {
-      for (Clause.Pattern fact : facts(frame).toList()) {
-        keep(frame, fact, fact.at(Probe.E), "entity", fact.at(Probe.E) instanceof Term.Blank);
+      isUnowned |= frame.caller == null;
+      Map<List<Object>, Boolean> known = new HashMap<>();
+      for (Clause clause : frame.written.clauses()) {
+        for (Term entity : entities(frame, clause, known)) {
+          keep(frame, clause, entity, "entity", entity instanceof Term.Blank);
+        }
       }
     }
     return found;
+  }
+
+  /** Returns the terms of a clause that may stand for several entities. */
+  private List<Term> entities(Frame frame, Clause clause, Map<List<Object>, Boolean> known) {
+    query.context().budget().tick();
+    List<Term> all = new ArrayList<>();
+    if (clause instanceof Clause.Pattern fact && source(fact) instanceof Source.Facts) {
+      all.add(fact.at(Probe.E));
+      Attribute attribute = attribute(frame, fact);
+      boolean isCounted = query.aggregatesSeveral() && isApart(frame.outermost(all.getFirst()));
+      if (attribute != null
+          && attribute.isRef()
+          && attribute.many()
+          && !isCounted
+          && fact.at(Probe.V) instanceof Term.Variable) {
+        all.add(fact.at(Probe.V));
+      }
+    } else if (clause instanceof Clause.Use use && !use.negated()) {
+      IntStream.range(0, use.args().size())
+          .filter(place -> givesEntity(frame, use, place, known))
+          .forEach(place -> all.add(use.args().get(place)));
+    }
+    return all;
+  }
+
+  private boolean givesEntity(
+      Frame frame, Clause.Use use, int place, Map<List<Object>, Boolean> known) {
+    List<Object> key = List.of(use.rule(), place);
+    if (known.putIfAbsent(key, false) == null) {
+      for (Body body : use.rule().bodies) {
+        Frame inner = new Frame(body, use, frame);
+        Term parameter = body.head().get(place);
+        if (body.clauses().stream()
+            .anyMatch(one -> entities(inner, one, known).contains(parameter))) {
+          known.put(key, true);
+        }
+      }
+    }
+    return known.getOrDefault(key, false);
   }
 
   private Origin use(Frame frame, int index, int place, Way way) {
@@ -407,6 +494,7 @@ final class Trace {
     }
     if (!isOpen) {
       keepSource(frame, index, use, traced, branches);
+      keepResults(frame, index, place, way);
     }
     frame.asking.add(index);
     Origin found = inTurn(frame, use, branches);
@@ -441,6 +529,36 @@ final class Trace {
     }
   }
 
+  /**
+   * A recursion hands on only the source of its first value. What it computes on the way, or hands
+   * on from no fact, belongs to each of its results, which its other parameters name.
+   */
+  private void keepResults(Frame frame, int index, int place, Way way) {
+    Clause.Use written = (Clause.Use) frame.written.clauses().get(index);
+    if (!written.rule().isRecursive() || place >= written.args().size()) {
+      return;
+    }
+    if (frame.recurring != null) {
+      recurs |= way != Way.PICKS && !written.args().get(place).equals(frame.value);
+      return;
+    }
+    recurs |= picks;
+    Clause.Use use = (Clause.Use) frame.clauses.get(index);
+    List<Term> args = new ArrayList<>(use.args());
+    for (int i = 0; recurs && i < written.args().size(); i++) {
+      if (args.get(i) instanceof Term.Blank) {
+        args.set(i, frame.newSource());
+        if (frame.caller == null) {
+          branching.put(args.get(i), use.text());
+        }
+      }
+      if (i != place) {
+        frame.keep(args.get(i));
+      }
+    }
+    frame.clauses.set(index, new Clause.Use(use.text(), use.rule(), List.copyOf(args), false));
+  }
+
   /** Follows each body. A recursion ends once its parameters stand for nothing new. */
   private List<Branch> branches(Frame frame, Clause.Use use, List<Object> key, int place, Way way) {
     List<Object> visit = new ArrayList<>(key);
@@ -455,6 +573,7 @@ final class Trace {
     List<Branch> known = visits.putIfAbsent(visit, branches);
     for (Body body : known == null ? use.rule().bodies : List.<Body>of()) {
       Frame inner = new Frame(body, use, frame);
+      inner.value = body.head().get(place);
       Origin found = follow(inner, body.head().get(place), way);
       if (picks && !found.stored() && !inner.marks.isEmpty()) {
         for (Term other : body.head()) {
@@ -475,6 +594,9 @@ final class Trace {
       Origin own = branch.origin();
       for (Step ask : branch.frame().asks) {
         Term arg = use.args().get(branch.frame().written.head().indexOf(ask.term()));
+        if (arg instanceof Term.Constant) {
+          frame.keep(arg);
+        }
         own = own.and(ask.way() == Way.PICKS ? pick(frame, arg) : follow(frame, arg, ask.way()));
       }
       if (!all.containsAll(own.entities()) && !own.entities().containsAll(all)) {
@@ -582,6 +704,11 @@ final class Trace {
     return frame.outermost(fact.at(Probe.A)).term() instanceof Term.Constant(Object name)
         ? query.attributes().apply(fact.source(), name).stream().findFirst().orElse(null)
         : null;
+  }
+
+  private boolean isName(Frame frame, Clause.Pattern fact) {
+    Attribute attribute = attribute(frame, fact);
+    return attribute != null && attribute.id() == BuiltIns.IDENT;
   }
 
   private boolean isHistory(Clause.Pattern fact) {

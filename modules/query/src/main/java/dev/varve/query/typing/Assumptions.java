@@ -80,7 +80,10 @@ final class Assumptions {
           Conversion conversion = new Conversion(other.naming(), Use.DEFAULT, false, true);
           return other.values(input).stream()
               .allMatch(value ->
-                  Inputs.ifItFits(ValueType.REF, () -> conversion.to(type, value)) != null);
+                  Inputs.ifItFits(ValueType.REF, () -> conversion.to(type, value))
+                          instanceof Object typed
+                      // It has to stay in the type, to be found if it is divided.
+                      && !Conversion.losesPoint(value, typed));
         };
     return !type.isNone() && ask(question, "fits", input, type);
   }

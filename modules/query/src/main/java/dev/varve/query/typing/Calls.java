@@ -131,6 +131,14 @@ final class Calls {
           .forEach(arg -> Meetings.order(arg, call.text()));
     }
     checkSpecial(place);
+    if (signature.result() == null) {
+      result.isWholeQuotient |=
+          name.equals("/") && !Collections.disjoint(result().numbers(), Numbers.WHOLE);
+      for (Type arg : args) {
+        arg.given().forEach(input -> input.operandOf.add(result));
+        arg.all(Type.Computed.class).forEach(number -> number.call().operandOf.add(result));
+      }
+    }
     if (name.equals("min") || name.equals("max")) {
       // Division would drop the fraction of 500.00 if it became a long.
       Meetings.offerDefaults(

@@ -181,9 +181,6 @@ final class Conversion {
       throw notANumber(kind, value);
     }
     boolean isSole = among.shapes().size() == 1 || among.numbers().size() == 1;
-    if (use == Use.DEFAULT && inArithmetic && hasPoint(value) && Numbers.WHOLE.contains(kind)) {
-      throw notANumber(kind, value);
-    }
     // A float is the nearest to what was written, so it would equal few numbers by value.
     if (use.isExact() || (isSole && kind == ValueType.FLOAT)) {
       Number typed = (Number) Coercion.to(kind, Inputs.byValue(kind, number));
@@ -202,10 +199,10 @@ final class Conversion {
     return isSole && converts && !inArithmetic ? Numbers.exactly(kind, number) : number;
   }
 
-  static boolean hasPoint(Object value) {
-    return value instanceof String text
-        ? text.contains(".")
-        : value instanceof Number && !Numbers.isWhole(value);
+  /** Tells whether a number that was written with a point has become a whole one. */
+  static boolean losesPoint(Object written, Object typed) {
+    return Numbers.isWhole(typed)
+        && (written instanceof String text ? text.contains(".") : !Numbers.isWhole(written));
   }
 
   private VarveException notANumber(ValueType kind, Object value) {

@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -140,6 +141,13 @@ final class Input {
   boolean isCutOff;
 
   boolean inArithmetic;
+
+  /** The results of the arithmetic that takes it. */
+  final Set<Input> operandOf = new HashSet<>(0);
+
+  /** Whether it is the result of a division that may be one of whole numbers. */
+  boolean isWholeQuotient;
+
   @Nullable Beside beside;
 
   /** What a total asks of all its rows, once they are converted. */
@@ -184,6 +192,15 @@ final class Input {
 
   boolean isConstant() {
     return whole == null ? constant != null : whole.isConstant();
+  }
+
+  boolean isDividedAsWhole() {
+    Set<Input> seen = new HashSet<>(operandOf);
+    Deque<Input> left = new ArrayDeque<>(operandOf);
+    while (!left.isEmpty() && !left.getFirst().isWholeQuotient) {
+      left.removeFirst().operandOf.stream().filter(seen::add).forEach(left::add);
+    }
+    return !left.isEmpty();
   }
 
   /** Tells whether it meets at most one type and nothing else, as nearly every input does. */

@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
@@ -110,16 +109,14 @@ final class Kin {
     return !texts.isEmpty() && text.matches("0[0-9]+");
   }
 
-  /** Tells whether the texts all read as numbers, and would have another order as those. */
+  /** Tells whether the texts that read as numbers would have another order as those. */
   boolean misordersNumbers() {
     if (misorders == null) {
       List<Number> read =
-          texts.stream().allMatch(text -> number(text, true) != null)
-              ? texts.stream()
-                  .sorted(Ordering::compare)
-                  .map(text -> Objects.requireNonNull(number(text, true)))
-                  .toList()
-              : List.of();
+          texts.stream()
+              .sorted(Ordering::compare)
+              .flatMap(text -> Stream.ofNullable(number(text, true)))
+              .toList();
       misorders =
           IntStream.range(1, read.size())
               .anyMatch(i -> Numbers.compare(read.get(i - 1), read.get(i)) >= 0);

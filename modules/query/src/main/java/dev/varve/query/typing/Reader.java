@@ -363,12 +363,18 @@ final class Reader {
   /** Refuses 8.0 as a long, if division would then drop a fraction that it had kept. */
   private static void keepFraction(
       Input input, List<Input.Want> wants, Object value, Object typed) {
-    if (input.inArithmetic
-        && Conversion.hasPoint(value)
-        && Numbers.isWhole(typed)
-        && !wants.isEmpty()
-        && wants.getFirst().use() == Use.MATCHED) {
-      throw wants.getFirst().place().refusal(Meetings.KEEPS_FRACTION);
+    if (!input.inArithmetic || wants.isEmpty() || !Conversion.losesPoint(value, typed)) {
+      return;
+    }
+    Input.Want closest = wants.getFirst();
+    if (closest.use() == Use.MATCHED) {
+      throw closest.place().refusal(Meetings.KEEPS_FRACTION);
+    }
+    if (closest.use() == Use.DEFAULT && input.isDividedAsWhole()) {
+      throw closest
+          .place()
+          .refusal(
+              "this default becomes a whole number like the values beside it, so / would drop its fraction: take bigdec of the variable before you divide, or write no point");
     }
   }
 

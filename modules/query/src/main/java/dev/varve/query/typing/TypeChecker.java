@@ -368,7 +368,7 @@ final class TypeChecker {
               Symbol source = table == null ? pattern.source() : new Symbol("$ " + tables.size());
               if (table != null) {
                 tables.put(source, table);
-                table.checkRows = totals.checkOf(pattern.text());
+                table.checkRows = totals.checkOf(Totals.keyOf(pattern));
               }
               yield new Clause.Pattern(pattern.text(), source, pattern.terms());
             }

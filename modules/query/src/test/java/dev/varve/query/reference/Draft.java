@@ -2,6 +2,7 @@ package dev.varve.query.reference;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.regex.MatchResult;
@@ -42,12 +43,25 @@ public final class Draft {
   private int names;
   String find = "";
 
+  /** Clauses that hold where two branches or members give the total equal amounts, if any can. */
+  String clash = "";
+
   Draft(Random random) {
     this.random = random;
   }
 
   public Question meant() {
     return question(i -> gaps.get(i).meant);
+  }
+
+  /** Returns what is meant, but only for the rows in which a total has two equal amounts. */
+  public Optional<Question> clashes() {
+    Question all = meant();
+    String more = " " + filled(clash, i -> gaps.get(i).meant) + "]";
+    return clash.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new Question(all.query.substring(0, all.query.length() - 1) + more, all.arguments));
   }
 
   public Question written() {

@@ -102,6 +102,7 @@ final class Totals {
       String first = read(claim, ":claim/reserve");
       String second = read(draft.oneOf(claim, other), ":claim/paid");
       draft.add("[(vector %s %s) [%s ...]]".formatted(first, second, v));
+      draft.clash = "[(== %s %s)]".formatted(first, second);
       return v;
     }
     List<String> branches = new ArrayList<>();
@@ -117,6 +118,7 @@ final class Totals {
       branches.add("%s %s %s]".formatted(owner, draft.pick(Claims.attributes("bigdec")), v));
     }
     draft.add(draft.anyOf(String.join(" ", claim, other, v), branches));
+    draft.clash = String.join(" ", branches);
     return v;
   }
 
