@@ -37,6 +37,17 @@ A recursion hands on the source of its first value, since a source for each path
 The first version crashed on a recursive rule that both takes and gives the value. It followed a rule whose copy had no bodies yet. `ReferenceTest` found that.
 It also refused `(sum ?twice) :with ?v` over `[_ :invoice/amount ?v]`, which asks for the distinct amounts. The older check `decimal_spelling` found that.
 
+## What a second test found
+
+Three refusals advised a query that gave a wrong total (W383, W385 and W386). `TotalsTest` had followed only one kind of advice. It now also asks a total alone where that is advised.
+That showed a fourth: a column that was put in `:with` to tell equal given rows apart was then taken to mean "once for each row".
+
+Some texts have two readings, and the refusal now gives both. A stage's fee for each claim has the shape of a claim's reserve for each payment.
+`(* ?r 0.1M)` in two branches may be two surcharges or one value. To take it as one would halve a total on the day that two rates became equal, so it stays refused.
+`get-else`, `round` and arithmetic on facts alone have no number of the branch's own, and count once.
+
+A default with a point first stayed a decimal in any arithmetic. That made 10 and 10.0 two groups (W384). It takes the stored type again, and only a division that would drop its fraction is refused.
+
 ## Inputs
 
 `Reader` tried each reading of an input until one suited every clause, so a further clause could change the winner. Now the closest want decides, every other must agree, and numbers that share a variable are widened to one type.

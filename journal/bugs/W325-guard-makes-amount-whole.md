@@ -14,7 +14,7 @@ The text was narrowed to the type of the constant that it was compared with.
 
 ## Fix
 
-A text with a point, or in arithmetic, is a decimal. A default is not narrowed in arithmetic, and a bound of `min` or `max` is widened. [The design](../totals-and-inputs.md) has more.
+A text with a point, or in arithmetic, is a decimal. A default that would be divided as a whole number is refused, and a bound of `min` or `max` is widened. [The design](../totals-and-inputs.md) has more.
 
 ## Cost
 
