@@ -79,11 +79,11 @@ final class Assumptions {
         other -> {
           Conversion conversion = new Conversion(other.naming(), Use.DEFAULT, false, true);
           return other.values(input).stream()
-              .allMatch(value ->
-                  Inputs.ifItFits(ValueType.REF, () -> conversion.to(type, value))
-                          instanceof Object typed
-                      // It has to stay in the type, to be found if it is divided.
-                      && !Conversion.losesPoint(value, typed));
+              .allMatch(value -> {
+                Object typed = Inputs.ifItFits(ValueType.REF, () -> conversion.to(type, value));
+                // One that loses its point stays in the type, to be found if it is divided.
+                return typed != null && !Conversion.losesPoint(value, typed);
+              });
         };
     return !type.isNone() && ask(question, "fits", input, type);
   }
