@@ -63,12 +63,20 @@ class ManualReportsTest {
           ":claim/status :closed :claim/reserve 0M :claim/payments [{:payment/amount 90M}]"
         }
       };
+      Instant closed = Instant.MIN;
       for (String[] change : changes) {
         clock.set(Instant.parse(change[0]));
-        varve.transact(
-            TxRequest.of(Edn.parseAll("{:claim/number \"%s\" %s}".formatted(change[1], change[2])))
-                .withReason("Review"));
+        closed =
+            varve
+                .transact(
+                    TxRequest.of(
+                            Edn.parseAll(
+                                "{:claim/number \"%s\" %s}".formatted(change[1], change[2])))
+                        .withReason("Review"))
+                .instant();
       }
+      // An idle writer may settle the clock's new time first, and then dates a write just after it.
+      String fraction = closed.equals(clock.get()) ? "" : ".000001";
       List<List<String>> answers =
           reports(Path.of("../../docs/guide/sql.md")).stream()
               .map(sql -> Books.ask(varve.db(), sql))
@@ -84,7 +92,8 @@ class ManualReportsTest {
               "2024-12-31|closed|1|0",
               "2024-12-31|open|1|7");
       assertThat(answers.get(1)).containsExactly("2023|0|10.25", "2023|1|100.25");
-      assertThat(answers.get(2)).containsExactly("C-1|150.00|0|2024-08-01 08:00:00-04|NULL|Review");
+      assertThat(answers.get(2))
+          .containsExactly("C-1|150.00|0|2024-08-01 08:00:00" + fraction + "-04|NULL|Review");
       assertThat(answers.get(3)).containsExactlyInAnyOrder("C-1|closed|0", "C-2|open|7");
     }
   }
