@@ -14,7 +14,7 @@ H2 gives an `IN` up if it has any other condition for its table, whichever colum
 
 ## Fix
 
-Tests other than `=` are hidden from H2's look-ups. So is an `=` with a constant, if an `IN` in the same `AND` has a better index. An `=` in another clause, such as `ON`, can still make H2 give the `IN` up.
+Tests other than `=` are hidden from H2's look-ups. So is an `=` with a constant, if it has no index and an `IN` in the same `AND` has one. An `=` in another clause, such as `ON`, can still make H2 give the `IN` up.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Parse uses `Reads.peek`, which keeps nothing. Only a query that runs chooses.
 
 ## Cost
 
-If a statement's columns change between its Parse and its Execute, it gets 0A000, even within one batch of messages.
+If a statement's columns change between its Parse and its Execute, it gets 0A000, unless both are in one batch of messages (C432).
 
 ## Tests
 

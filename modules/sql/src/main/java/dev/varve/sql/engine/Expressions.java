@@ -142,8 +142,8 @@ final class Expressions {
   }
 
   /**
-   * H2 gives up an IN's look-ups for any {@code =} on its table, so this hides those that cost
-   * more.
+   * H2 gives up an IN's look-ups for any {@code =} on its table, so this hides those that have no
+   * index.
    */
   private List<Term> favouringLists(List<Term> tests) {
     Map<Relation, Integer> least = new HashMap<>();
@@ -154,8 +154,11 @@ final class Expressions {
     return tests.stream()
         .map(test -> {
           LookUp own = lookUps.get(test.sql());
-          boolean costsMore = own != null && own.cost > least.getOrDefault(own.table, own.cost);
-          return costsMore ? unindexed(test.sql()) : test;
+          boolean isInTheWay =
+              own != null
+                  && own.cost >= Source.UNINDEXED
+                  && own.cost > least.getOrDefault(own.table, own.cost);
+          return isInTheWay ? unindexed(test.sql()) : test;
         })
         .toList();
   }

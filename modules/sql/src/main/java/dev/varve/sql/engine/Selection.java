@@ -190,9 +190,7 @@ final class Selection {
     } else {
       Expr value = scope.resolve(output.value());
       names.add(output.alias() == null ? label(value) : output.alias().text());
-      stored.set(
-          outputs.size(),
-          output.alias() == null && translator.storedNames.contains(names.getLast()));
+      stored.set(outputs.size(), translator.storedNames.contains(names.getLast()));
       outputs.add(value);
     }
     checkWidth(outputs.size());
@@ -222,13 +220,20 @@ final class Selection {
       case Call call -> Character.isLowerCase(call.name().charAt(0)) ? call.name() : null;
       case Subquery subquery when subquery.use().isEmpty() -> {
         String name = firstName(subquery.query());
-        yield name != null
-            ? name
-            : translator.select(subquery.query(), new Scope(run, scope, false)).names.getFirst();
+        yield name != null ? name : firstOfStar(subquery.query());
       }
       case Subquery subquery -> subquery.operand() == null ? "exists" : null;
       default -> null;
     };
+  }
+
+  /** This translation is out of turn, so the types that it gives parameters do not last. */
+  private String firstOfStar(Query query) {
+    List<@Nullable SqlType> before = new ArrayList<>(translator.parameters);
+    String name = translator.select(query, new Scope(run, scope, false)).names.getFirst();
+    translator.parameters.clear();
+    translator.parameters.addAll(before);
+    return name;
   }
 
   /** Returns null for a star, whose columns only a translation finds. */

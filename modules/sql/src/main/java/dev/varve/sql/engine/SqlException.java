@@ -32,4 +32,8 @@ public final class SqlException extends RuntimeException {
   public static SqlException stale() {
     return new SqlException("0A000", "cached plan must not change result type");
   }
+
+  public boolean isStale() {
+    return String.valueOf(getMessage()).equals(stale().getMessage());
+  }
 }

@@ -106,7 +106,7 @@ final class Portal implements AutoCloseable {
       if (!isDescribed) {
         statement.requireToldColumns();
       }
-      return run(reads.open(request));
+      return reads.run(request, this::run);
     }
     Engine.Context now = reads.at(request, old.db().bookmark());
     if (rows == null || FilteredConnection.haveSameRights(old.db(), now.db())) {

@@ -71,7 +71,10 @@ final class Protocol implements AutoCloseable {
           conversation.flush();
         }
       }
-      case 'H' -> conversation.flush();
+      case 'H' -> {
+        reads.endBatch();
+        conversation.flush();
+      }
       case 'X' -> throw new SqlException(Link.GONE, "the client has finished");
       default ->
           throw Message.violation("no message of type " + (int) message.kind() + " is taken");
@@ -79,6 +82,7 @@ final class Protocol implements AutoCloseable {
   }
 
   void ready() {
+    reads.endBatch();
     reads.endStatement();
     char status = transaction.settle();
     settings.report(out);
@@ -112,8 +116,12 @@ final class Protocol implements AutoCloseable {
     statements.remove(UNNAMED);
     portals.remove(UNNAMED);
     inHand = text;
-    for (Script.Part part : Script.split(text)) {
-      admit(part.sql(), part.command());
+    List<Script.Part> parts = Script.split(text);
+    // Commands with no query set the scene for the next message, and an error undoes them all.
+    boolean isPrelude = parts.stream().allMatch(part -> part.command() != null);
+    for (Script.Part part : parts) {
+      inHand = isPrelude ? text : part.sql();
+      transaction.admit(part.command());
       conversation.check();
       Statement statement =
           part.command() != null
@@ -137,7 +145,12 @@ final class Protocol implements AutoCloseable {
       case 'P' -> parse(message);
       case 'B' -> bind(message);
       case 'D' -> describe(message.namesPortal(), message.string());
-      case 'E' -> execute(portals.get(message.string()), Math.max(0, message.integer()));
+      case 'E' -> {
+        Portal portal = portals.get(message.string());
+        int limit = Math.max(0, message.integer());
+        admit(portal.statement.sql(), portal.statement.command());
+        execute(portal, limit);
+      }
       default -> {
         (message.namesPortal() ? portals : statements).remove(message.string());
         out.add('3');
@@ -166,7 +179,7 @@ final class Protocol implements AutoCloseable {
             ? new Statement(part.sql(), part.command(), null, List.of(), null)
             : part.needsArguments()
                 ? new Statement(part.sql(), null, null, oids, new Statement.Told())
-                : prepare(part.sql(), oids, reads::peek, null, null);
+                : prepare(part.sql(), oids, reads::describe, null, null);
     statements.add(name, statement, statement.weight());
     out.add('1');
   }
@@ -182,7 +195,7 @@ final class Protocol implements AutoCloseable {
       return statement;
     }
     working.addToParse(statement.sql().length());
-    return prepare(statement.sql(), statement.oids(), reads::peek, arguments, statement.told());
+    return prepare(statement.sql(), statement.oids(), reads::describe, arguments, statement.told());
   }
 
   private Statement prepare(
@@ -301,7 +314,6 @@ final class Protocol implements AutoCloseable {
 
   private void execute(Portal portal, int limit) {
     Command command = portal.statement.command();
-    admit(portal.statement.sql(), command);
     if (command != null) {
       reads.admit();
       obey(command, portal);

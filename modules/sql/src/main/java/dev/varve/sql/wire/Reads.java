@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,9 @@ final class Reads {
   private final Authenticator.Visitor gate;
   private final Pass pass;
   private @Nullable Bookmark transaction;
+
+  /** Where this batch of messages last prepared a statement, under the settings as they are. */
+  private @Nullable Bookmark described;
 
   /** The last moment that settings named. It never changes, and finding a date asks a relay. */
   private Map<List<String>, Bookmark> past = Map.of();
@@ -174,8 +178,36 @@ final class Reads {
     return context;
   }
 
+  /**
+   * Starts a query at the transaction's basis. If it chooses that, and its columns have changed
+   * since this batch prepared it, it takes the basis that it was prepared at.
+   */
+  Engine.Context run(Request request, UnaryOperator<Engine.Context> query) {
+    Bookmark earlier = transaction == null ? described : null;
+    try {
+      return query.apply(open(request));
+    } catch (SqlException e) {
+      if (earlier == null || !e.isStale()) {
+        throw e;
+      }
+      transaction = earlier;
+      return query.apply(open(request));
+    }
+  }
+
   /** Returns the basis that a query would have now, and leaves the choice open. */
-  Engine.Context peek(Request request) {
+  Engine.Context describe(Request request) {
+    Engine.Context context = peek(request);
+    described = context.db().bookmark();
+    return context;
+  }
+
+  /** The client may now hear replies, and write before it sends more. */
+  void endBatch() {
+    described = null;
+  }
+
+  private Engine.Context peek(Request request) {
     settings.requireBasis();
     List<String> asked = settings.ofBasis();
     Engine.Context context = at(request, transaction != null ? transaction : past.get(asked));
@@ -253,6 +285,7 @@ final class Reads {
 
   void forgetBasis() {
     transaction = null;
+    described = null;
   }
 
   /** Returns once the log of reads has a step's answer on its disk. */

@@ -37,8 +37,15 @@ final class Script {
    */
   record Part(String sql, @Nullable Command command, boolean needsArguments) {}
 
-  /** An attempt to change a setting that chooses the basis. */
-  record Choice(Setting setting, boolean isLocal) {}
+  /**
+   * An attempt to change a setting that chooses the basis.
+   *
+   * @param followsBegin whether its text begins a transaction before it
+   */
+  record Choice(Setting setting, boolean isLocal, boolean followsBegin) {}
+
+  /** What looks like a blank or like nothing, but is part of a word to PostgreSQL. */
+  private static final Pattern UNSEEN = Pattern.compile("[\\p{Z}\\p{Cf}]");
 
   /** Such a name was meant to choose a basis, even if no setting has it. */
   private static final Pattern OF_BASIS =
@@ -77,12 +84,20 @@ final class Script {
 
   /** Returns the attempts to choose a basis in a text that was refused, and so may be malformed. */
   static List<Choice> choices(String text) {
-    List<Token> all = Lexer.soundTokens(text);
+    List<Token> all = Lexer.soundTokens(UNSEEN.matcher(text).replaceAll(" "));
     List<Choice> choices = new ArrayList<>();
+    boolean hasBegun = false;
+    boolean isUpdate = false;
     for (int i = 0; i < all.size(); i++) {
       Tokens in = new Tokens(all.subList(i, all.size()));
-      if (in.takes("set") || in.takes("set_config", "(")) {
-        boolean isLocal = !in.takes("session") && in.takes("local");
+      if (i == 0 || all.get(i - 1).text().equals(";")) {
+        hasBegun |= List.of("begin", "start").contains(in.word(0));
+        isUpdate = in.word(0).equals("update");
+      }
+      boolean isCall = in.takes("set_config", "(");
+      if (isCall || (!isUpdate && in.takes("set"))) {
+        boolean isLocal =
+            isCall ? in.word(4).equals("true") : !in.takes("session") && in.takes("local");
         String name = in.peek(0).text() + (in.word(1).equals(".") ? "." + in.peek(2).text() : "");
         if (OF_BASIS.matcher(name).matches()) {
           Setting setting =
@@ -90,7 +105,7 @@ final class Script {
                   .filter(each -> each.label.equalsIgnoreCase(name))
                   .findAny()
                   .orElse(Setting.AS_OF);
-          choices.add(new Choice(setting, isLocal));
+          choices.add(new Choice(setting, isLocal, hasBegun));
         }
       }
     }

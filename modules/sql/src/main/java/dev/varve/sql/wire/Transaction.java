@@ -144,8 +144,14 @@ final class Transaction {
     settings.set(setting, value, local);
   }
 
-  /** A refusal lasts as long as the choice would have, and no savepoint goes back before it. */
+  /**
+   * A refusal lasts as long as the choice would have, and no savepoint goes back before it. So a
+   * local one begins the transaction that its text would have begun, for the error to fail.
+   */
   void refuse(Script.Choice choice) {
+    if (choice.isLocal() && choice.followsBegin() && !isExplicit()) {
+      state = State.OPEN;
+    }
     boolean isLocal = choice.isLocal() && isExplicit();
     settings.refuse(choice.setting(), isLocal);
     savepoints.replaceAll(

@@ -24,6 +24,8 @@ class LookUpsTest {
         List.of(
                 Books.attribute("party/code", "long", ":db/unique :db.unique/identity"),
                 Books.attribute("party/name", "string", ""),
+                Books.attribute("party/town", "string", ":db/index true"),
+                Books.attribute("party/office", "ref", ""),
                 Books.attribute("claim/number", "long", ""),
                 Books.attribute("claim/claimant", "ref", ""))
             .toString());
@@ -52,6 +54,18 @@ class LookUpsTest {
         .containsExactlyInAnyOrder("1|Ann", "2|NULL", "3|NULL");
     assertThat(ask("SELECT (SELECT name FROM party p WHERE p._id = claimant) FROM claim"))
         .containsExactlyInAnyOrder("Ann", "NULL", "NULL");
+  }
+
+  @Test
+  void anIndexedEqualityKeepsItsIndexBesideAList() {
+    varve.transact(
+        """
+        [{:party/code 1 :party/town "Ayr" :party/office [:party/code 2]}
+         {:party/code 3 :party/office [:party/code 2]}]
+        """);
+    String office = ask("SELECT _id FROM party WHERE code = 2").getFirst();
+    assertThat(ask("SELECT name FROM party WHERE town = 'Ayr' AND office IN (0, " + office + ")"))
+        .containsExactly("Ann");
   }
 
   @Test

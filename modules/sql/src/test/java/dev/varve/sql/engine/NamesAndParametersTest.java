@@ -46,6 +46,7 @@ class NamesAndParametersTest {
         List.of(
             "SELECT DISTINCT ON (paidAt) paidAt::date, amount FROM pay ORDER BY paidAt, amount DESC",
             "SELECT paidAt::date, amount FROM pay ORDER BY paidAt DESC, amount DESC LIMIT 1",
+            "SELECT DISTINCT ON (paidAt) paidAt::date AS \"paidAt\", amount FROM pay ORDER BY paidAt, amount DESC",
             "SELECT paidAt::date, max(amount) FROM pay GROUP BY 1 ORDER BY paidAt",
             "SELECT DISTINCT y.paidAt::date, 900 FROM pay y, pay z ORDER BY paidAt")) {
       assertThat(ask(sql)).as(sql).containsExactly("2024-05-20|900");
@@ -68,6 +69,8 @@ class NamesAndParametersTest {
     Map.of(
             "SELECT count(*) FILTER (WHERE paidAt <= $1) FROM pay WHERE due <= $1", TIMESTAMPTZ,
             "SELECT $1::timestamptz FROM pay WHERE due < $1", TIMESTAMPTZ,
+            "SELECT paidAt < $1, (SELECT * FROM (SELECT max(due) FROM pay WHERE due < $1) x) FROM pay",
+                TIMESTAMPTZ,
             "SELECT n / $1 FROM pay WHERE amount > $1", INT8,
             "SELECT n * $1 FROM pay GROUP BY n HAVING sum(amount) > $1", INT8,
             "SELECT 1 FROM pay GROUP BY n, due < $1 HAVING max(paidAt) < $1", TIMESTAMPTZ,

@@ -33,6 +33,9 @@ class BasisTest {
           "BEGIN SET varve.as_of = 2",
           "SET varve.asof = 2",
           "SET as_of = 2",
+          "SET\u00a0varve.as_of = 2",
+          "\ufeffSET varve.as_of = 2",
+          "SET TimeZone = 'Eastern'; SET varve.as_of = 2",
           "SET varve.at_least = -1",
           "SET varve.db = 'other'",
           "SELECT set_config('varve.as_of', '2', false)");
@@ -59,6 +62,9 @@ class BasisTest {
     assertThat(client.replies()).isEqualTo("E22021 ZI");
     assertThat(client.query(RESERVE)).isEqualTo(REFUSED);
     client.query("RESET ALL");
+    client.query("SET varve.as_of = 2; SET work_mem = '64MB'");
+    assertThat(client.query(RESERVE)).isEqualTo(REFUSED);
+    client.query("RESET ALL");
     client.query("-- SET varve.as_of = 2\nSELECT nothing");
     client.query("SET TIME ZONE 'nowhere'");
     assertThat(client.query(RESERVE)).contains("[99.00]");
@@ -83,6 +89,21 @@ class BasisTest {
   }
 
   @Test
+  void aMistakeBesideALocalChoiceLeavesNothingAfterARollback() throws IOException {
+    for (String text :
+        List.of(
+            "BEGIN; SET LOCAL varve.as_of = 2; SELECT 'O'Brien'; COMMIT",
+            "BEGIN; SET LOCAL varve.as_of = 2024-03-31",
+            "SET TimeZone = 'Eastern'; START TRANSACTION; SET LOCAL varve.as_of = 2",
+            "BEGIN; SELECT set_config('varve.as_of', '2', true)",
+            "BEGIN; UPDATE claim SET asOf = 1")) {
+      assertThat(client.query(text)).as(text).endsWith("ZE");
+      assertThat(client.query(RESERVE)).as(text).isEqualTo("E25P02 ZE");
+      assertThat(client.query("ROLLBACK;" + RESERVE)).as(text).contains("[99.00]");
+    }
+  }
+
+  @Test
   void aBasisBeforeTheLeastIsRefused() throws IOException {
     client.query("SET varve.as_of = 2; SET varve.at_least = 2");
     assertThat(client.query(RESERVE)).contains("[10.50]");
@@ -102,6 +123,18 @@ class BasisTest {
     client.query("BEGIN");
     client.send('P', "t", RESERVE, NONE).send('S').replies();
     assertThat(client.query("SET LOCAL varve.as_of = 2;" + RESERVE)).contains("[10.50]");
+  }
+
+  @Test
+  void aQueryThatIsPreparedAndRunInOneBatchIsNeverStale() throws IOException {
+    for (int i = 0; i < 10; i++) {
+      client.send('P', "", "SELECT * FROM claim", NONE);
+      port.varve.transact(
+          "[{:db/ident :claim/a%d :db/valueType :db.type/long :db/cardinality :db.cardinality/one}]"
+              .formatted(i));
+      client.send('B', "", "", NONE, NONE, NONE).send('D', 'P', "").send('E', "", 0);
+      assertThat(client.send('S').replies()).contains(" SELECT ").endsWith("ZI");
+    }
   }
 
   @Test
