@@ -3,6 +3,7 @@ package dev.varve.transactor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.model.TxResult;
+import dev.varve.tx.protocol.TxProtocol;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -32,6 +33,23 @@ class BackPressureTest {
     assertThat(replies.stream().map(rig::outcome))
         .containsExactly("t=3", "overloaded", "t=3", "t=2");
     assertThat(rig.outcome(rig.a.send("second", LARGE))).isEqualTo("t=4");
+  }
+
+  /** A peer holds back all its writes when it hears that the writer is behind. */
+  @Test
+  void aWriterWithNoRoomForALargeRequestDoesNotSayThatItIsBehind() {
+    String huge = "{:claim/text \"" + "x".repeat(200_000) + "\"}";
+    Rig rig = new Rig(1, false, Rig.withMemory(300_000, 100 << 20));
+    rig.a.commit("saved", LARGE);
+    rig.a.link.answers.hold();
+    List<CompletableFuture<TxResult>> replies = new ArrayList<>();
+    for (String data : List.of(huge, huge, LARGE)) {
+      replies.add(rig.a.send("k" + replies.size(), data));
+      rig.run(5);
+    }
+    rig.a.link.answers.release();
+    assertThat(replies.stream().map(rig::outcome)).containsExactly("t=3", "overloaded", "t=4");
+    assertThat(replies.get(1).exceptionNow()).hasMessageNotContaining(TxProtocol.WRITER_IS_BEHIND);
   }
 
   /** The quicker function runs again in its turn, and the slower beside the serial stage. */
@@ -94,6 +112,20 @@ class BackPressureTest {
       assertThat(others.getLast()).isCompleted();
     }
     assertThat(rig.log.frames()).hasSizeGreaterThan(30 + 9000 / 40 * 9 / 10);
+  }
+
+  @Test
+  void aWriteThatOnlyNamesABusyClaimByItsKeyDoesNotWaitInItsLine() {
+    Rig rig = new Rig();
+    rig.a.commit("claim", "{:claim/number \"named\" :claim/count 0}");
+    SlowIncrement.HOSTS.put("named", rig.a.host);
+    for (int i = 0; i < 110; i++) {
+      rig.a.send("k" + i, "[:test/slowIncrement \"named\" 40]");
+      rig.run(i < 100 ? 0 : 10);
+    }
+    CompletableFuture<TxResult> naming = rig.a.send("naming", LARGE + "{:claim/number \"named\"}");
+    rig.run(500);
+    assertThat(naming).isCompleted();
   }
 
   @Test

@@ -30,6 +30,12 @@ final class Admission {
   static final VarveException INDEXING_IS_BEHIND =
       VarveException.shed("indexing has fallen behind: check that an indexer is running");
 
+  private static final VarveException NO_ROOM =
+      VarveException.shed("the transactor has no room now for so large a request");
+
+  /** That a larger request does not fit says nothing of other writes. */
+  private static final int SMALL_BYTES = 64 << 10;
+
   private static final long HORIZON_NS = 8_000_000_000L;
   private static final long LONGEST_DELAY_NS = 1_000_000_000L;
 
@@ -69,6 +75,9 @@ final class Admission {
       return shed(INDEXING_IS_BEHIND);
     }
     if (isFull(bytes)) {
+      if (requestBytes > SMALL_BYTES) {
+        return shed(NO_ROOM);
+      }
       backlog.overflowed(nowNs);
       return shed(BEHIND);
     }

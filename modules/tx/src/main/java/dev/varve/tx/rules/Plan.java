@@ -213,9 +213,12 @@ public final class Plan {
     subjects.stream().forEach(slot -> changed.add(refs.get(slot)));
     retracts.forEach(gone -> changed.add(gone.entity()));
     retractEntities.forEach(gone -> changed.add(gone.entity()));
+    // A map with nothing but its key only names an entity.
+    BitSet written = new BitSet();
+    asserts.stream().filter(fact -> !fact.upserts()).forEach(fact -> written.set(fact.slot()));
     LongStream upserted =
         uniques.stream()
-            .filter(unique -> unique.plain() && unique.upserts())
+            .filter(unique -> unique.plain() && unique.upserts() && written.get(unique.slot()))
             .mapToLong(unique -> notes.holder(unique.attribute().id(), unique.value()));
     return LongStream.concat(changed.stream().mapToLong(this::knownId), upserted)
         .filter(e -> e != Ids.NONE && Ids.isOrdinary(e))
