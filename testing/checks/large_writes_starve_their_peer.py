@@ -49,7 +49,8 @@ def main() -> None:
         for slow_ms in (0, 2000):
             with contextlib.ExitStack() as stack, ThreadPoolExecutor(8) as pool:
                 groups = [
-                    [stack.enter_context(Other(via, lambda n: [{"count": n}])) for _ in range(8)] for via in (peer, second)
+                    [stack.enter_context(Other(via, lambda n: [{"count": n}])) for _ in range(8)]
+                    for via in (peer, second)
                 ]
                 for other in groups[0] + groups[1]:
                     other.waits.clear()
@@ -59,7 +60,11 @@ def main() -> None:
                 waits = sorted(wait for other in group for wait in other.waits)
                 failed = sum((other.failed for other in group), Counter())
                 seen = f"{len(waits)} writes, typical {waits[len(waits) // 2]:.3f} s, longest {waits[-1]:.1f} s, failed {dict(failed)}"
-                judge(waits[-1] < 2, f"small writes on {where} peer go on beside batches with a predicate of {slow_ms} ms", seen)
+                judge(
+                    waits[-1] < 2,
+                    f"small writes on {where} peer go on beside batches with a predicate of {slow_ms} ms",
+                    seen,
+                )
                 print(f"       {seen}", flush=True)
     found.finish()
 

@@ -70,7 +70,10 @@ def main() -> None:
             (batches, "36 batches are saved"),
             (steady, "150 quick writes a second are saved"),
         ):
-            for judge, how, policy in ((found.control, "lookup", ["name", "P-1"]), (found.expect, "map", {"name": "P-1"})):
+            for judge, how, policy in (
+                (found.control, "lookup", ["name", "P-1"]),
+                (found.expect, "map", {"name": "P-1"}),
+            ):
                 holds, seen = case(policy)
                 judge(holds, f"{what}, with the policy as a {how}", seen)
                 print(f"       {seen}", flush=True)
