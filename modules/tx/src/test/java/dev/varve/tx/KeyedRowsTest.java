@@ -5,6 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.varve.model.TxRequest;
 import dev.varve.tx.protocol.EncodedRequest;
+import dev.varve.tx.protocol.RowKeys;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** A row with a key changes only that key's entity, and gives no component a second parent. */
@@ -82,6 +88,30 @@ class KeyedRowsTest {
   }
 
   @Test
+  void oneParentMayHoldAComponentTwice() {
+    ledger.tx(
+        "{:db/ident :claim/main :db/valueType :ref :db/cardinality :one :db/isComponent true}");
+    String main = "{:claim/number \"C-1\" :claim/main [:claim/number \"N\"]}";
+    assertThat(ledger.refusal(rows(NUMBER) + main.replace("C-1", "C-2"))).contains("second parent");
+    assertThat(ledger.tx(rows(NUMBER) + main)).containsExactly("+1.0 claim/main 1.1");
+    String both = (main + MOVE).replace("C-1", "C-2").replace("\"N\"", "\"loose\"");
+    assertThat(ledger.tx(rows(NUMBER, NUMBER) + both)).hasSize(2);
+  }
+
+  @Test
+  void theMarkDoesNotGrowWithTheRows() {
+    List<@Nullable String> keys = new ArrayList<>(Collections.nCopies(1000, NUMBER));
+    keys.add(null);
+    List<?> mark = RowKeys.operation(keys);
+    assertThat(mark).isEqualTo(Arrays.asList("db/rowKeys", NUMBER, 1000L, null, 1L));
+    assertThat(RowKeys.keys(mark, 1001)).isEqualTo(keys);
+    for (String count : List.of("", "0", "-1", "2", "4294967297", "nil")) {
+      assertThat(ledger.refusal("[\"db/rowKeys\" :claim/number " + count + "]" + MOVE))
+          .startsWith("invalid");
+    }
+  }
+
+  @Test
   void otherWritesMayShareAComponent() {
     assertThat(ledger.tx(MOVE)).containsExactly("+2.0 claim/notes 1.1");
     assertThat(ledger.tx(rows(NUMBER) + MOVE)).isEmpty();
@@ -110,7 +140,7 @@ class KeyedRowsTest {
   void theMarkIsOutsideTheDigest() {
     for (int count : new int[] {1, 127, 128}) {
       String data = claim("C-1", "ann").repeat(count);
-      String mark = "[\"db/rowKeys\"" + " \"claim/number\"".repeat(count) + "]";
+      String mark = "[\"db/rowKeys\"" + " \"claim/number\" 1".repeat(count) + "]";
       assertThat(digest(mark + data)).isEqualTo(digest(data)).isNotEqualTo(digest(mark));
     }
     assertThat(ledger.refusal(rows() + MOVE)).startsWith("invalid");
@@ -123,7 +153,9 @@ class KeyedRowsTest {
   }
 
   private static String rows(String... keys) {
-    return "[\"db/rowKeys\"" + (keys.length == 0 ? "" : " :" + String.join(" :", keys)) + "] ";
+    return "[\"db/rowKeys\""
+        + (keys.length == 0 ? "" : " :" + String.join(" 1 :", keys) + " 1")
+        + "] ";
   }
 
   private static String claim(String number, String alias) {

@@ -176,6 +176,10 @@ final class RunKeys {
     return ask(key, request).isSame();
   }
 
+  boolean isFree(String key) {
+    return ask(key).t() == 0;
+  }
+
   /** An import numbers from 1 even if the bare name is saved, and a run would skip that key. */
   private void requireOneFirst() {
     String key = keys.keyOf(1);

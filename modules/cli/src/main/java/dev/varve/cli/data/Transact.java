@@ -22,6 +22,7 @@ import dev.varve.server.route.Request;
 import dev.varve.tx.Author;
 import dev.varve.tx.Verdicts;
 import dev.varve.tx.protocol.EncodedRequest;
+import dev.varve.tx.protocol.RowKeys;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -148,7 +149,7 @@ public final class Transact implements Callable<Integer> {
       requireAgreement(lone, "reason", reason);
     }
     if (key != null) {
-      items.forEach(item -> keepFormer(item, keys));
+      keepFormer(items, keys);
     }
     if (dryRun) {
       tryOut(client, items, keys, inputs);
@@ -171,7 +172,9 @@ public final class Transact implements Callable<Integer> {
         Console.print(options.format(), reply);
       } catch (VarveException e) {
         String message =
-            item.place(item.number(), e) + (saved ? " is saved, but " : ": ") + e.getMessage();
+            item.place(item.number(), e)
+                + (saved ? " is saved, but " : ": ")
+                + RowKeys.explained(e);
         if (i > 0) {
           message +=
               ". The " + (i == 1 ? "transaction before it is" : i + " before it are") + " saved";
@@ -187,9 +190,12 @@ public final class Transact implements Callable<Integer> {
   }
 
   /** A row that an earlier release read otherwise, and saved, is sent again as it was then. */
-  private static void keepFormer(Item item, RunKeys keys) {
-    TxRequest former = RevisedItem.formerOf(item.rows());
-    if (former != null) {
+  private static void keepFormer(List<Item> items, RunKeys keys) {
+    for (Item item : items) {
+      TxRequest former = RevisedItem.formerOf(item.rows());
+      if (former == null) {
+        continue;
+      }
       Map<String, @Nullable Object> fields = new HashMap<>(item.fields());
       fields.put("data", former.data());
       if (former.user() != null) {
@@ -198,8 +204,13 @@ public final class Transact implements Callable<Integer> {
       if (former.reason() != null) {
         fields.put("reason", former.reason());
       }
-      if (!fields.equals(item.fields()) && keys.holds(item.key(), fields)) {
+      if (fields.equals(item.fields())) {
+        continue;
+      }
+      if (keys.holds(item.key(), fields)) {
         item.fields().putAll(fields);
+      } else if (keys.isFree(item.key())) {
+        return; // Rows are saved in order.
       }
     }
   }

@@ -79,21 +79,24 @@ final class KeyedRows {
     }
     Set<Link> added = new HashSet<>();
     Set<Link> retracted = new HashSet<>();
-    Map<Long, Integer> newParents = new HashMap<>();
+    Map<Long, Set<Long>> newParents = new HashMap<>();
     for (Change change : net) {
       if (change.attribute().component()) {
         (change.added() ? added : retracted)
             .add(new Link(change.e(), change.a(), (Long) change.v()));
-        newParents.merge((Long) change.v(), change.added() ? 1 : 0, Integer::sum);
+        if (change.added()) {
+          newParents.computeIfAbsent((Long) change.v(), unused -> new HashSet<>(2)).add(change.e());
+        }
       }
     }
     for (Plan.Assert link : links) {
       Ref part = (Ref) link.value();
       long e = resolver.id(part);
-      if (!added.remove(new Link(resolver.id(link.entity()), link.attribute().id(), e))) {
+      long parent = resolver.id(link.entity());
+      if (!added.remove(new Link(parent, link.attribute().id(), e))) {
         continue;
       }
-      if (newParents.getOrDefault(e, 0) > 1) {
+      if (newParents.getOrDefault(e, Set.of()).size() > 1) {
         throw secondParent(link, link.attribute());
       }
       if (existed.test(part)) {
@@ -101,7 +104,7 @@ final class KeyedRows {
         for (Iterator<Datom> refs = reads.db.scan(Scan.refsTo(e, Scan.ANY)); refs.hasNext(); ) {
           Datom fact = refs.next();
           Attribute held = reads.db.schema().attributeOf(fact.a());
-          if (held.component() && !retracted.contains(Link.of(fact))) {
+          if (held.component() && fact.e() != parent && !retracted.contains(Link.of(fact))) {
             throw reads.guard.shows(fact)
                 ? secondParent(link, held)
                 : WriteGuard.mayNotChange(link.attribute(), link.place());

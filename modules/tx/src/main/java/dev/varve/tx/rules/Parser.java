@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  *           | [db/cas e a old new] | [db/unchangedSince e t] | [db/adoptTimeZones version]
  *           | [db/enableRights] | [db/setPolicy rules] | [db/withhold e a t v?]
  *           | [db/release e a t v?] | [db/enableConstraints] | [function argument*]
- *           | [db/rowKeys attribute*]
+ *           | [db/rowKeys (attribute count)*]
  * map       = {db/id e, attribute values, namespace/_name entities, db/ensure specs}
  * </pre>
  */
@@ -62,7 +62,7 @@ final class Parser {
           PolicyOperations.RELEASE);
 
   private static final String ROW_KEYS =
-      "[db/rowKeys attribute*], first, with one for each later operation";
+      "[db/rowKeys (attribute count)*], first, which counts each later operation";
 
   private final Db db;
   private final @Nullable Calls minded;
@@ -100,9 +100,10 @@ final class Parser {
   }
 
   void request(TxRequest request) {
-    rowKeys = RowKeys.of(request.data());
-    if (rowKeys != null) {
-      expect(rowKeys.size() == request.data().size(), ROW_KEYS, rowKeys, Place.DATA.at(0));
+    List<?> mark = RowKeys.of(request.data());
+    if (mark != null) {
+      rowKeys = RowKeys.keys(mark, request.data().size() - 1);
+      expect(rowKeys != null, ROW_KEYS, mark, Place.DATA.at(0));
       plan.rows = new KeyedRows();
     }
     operations(request.data(), Place.DATA);
@@ -120,7 +121,7 @@ final class Parser {
         if (position == 1) {
           continue;
         }
-        Object key = rowKeys.get(position - 1);
+        Object key = rowKeys.get(position - 2);
         rowKey = key == null ? null : reader.attribute(key, place);
       }
       switch (operation) {

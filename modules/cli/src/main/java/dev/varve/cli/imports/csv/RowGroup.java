@@ -42,24 +42,27 @@ record RowGroup(List<Row> rows, @Nullable Instant instant, int bytes) implements
   /** Throws the first fault of a cell, with the others as suppressed. */
   @Override
   public TxRequest request() {
-    Operations made = new Operations();
+    return request(new Operations().data);
+  }
+
+  private TxRequest request(List<Object> data) {
     try {
-      return new TxRequest(
-          made.data, null, agreed(table -> table.user), agreed(table -> table.reason));
+      return new TxRequest(data, null, agreed(table -> table.user), agreed(table -> table.reason));
     } catch (RowFault fault) {
       throw fault.refusal();
     }
   }
 
+  /** It has no {@link RowKeys}, which a writer of 0.7.0 would count in the digest. */
   @Override
   public @Nullable TxRequest formerRequest() {
-    if (rows.stream().noneMatch(row -> row.table().reader.isOfSheet)) {
-      return null;
-    }
     List<Row> former =
-        rows.stream().map(row -> new Row(row.table(), row.line(), row.cells(), true)).toList();
+        rows.stream()
+            .map(row -> new Row(row.table(), row.line(), row.cells(), row.table().reader.isOfSheet))
+            .toList();
     try {
-      return new RowGroup(former, instant, bytes).request();
+      List<Object> data = new RowGroup(former, instant, bytes).request().data();
+      return request(data.subList(RowKeys.of(data) == null ? 0 : 1, data.size()));
     } catch (VarveException e) {
       return null;
     }
@@ -147,12 +150,12 @@ record RowGroup(List<Row> rows, @Nullable Instant instant, int bytes) implements
         data.add(List.of("db/add", "db/tx", "db/txInstant", instant));
       }
       if (needsMinding()) {
-        List<@Nullable String> keys = new ArrayList<>(List.of(RowKeys.OPERATION));
+        List<@Nullable String> keys = new ArrayList<>(data.size());
         for (int i = 0; i < data.size(); i++) {
           Column key = i < sources.size() ? sources.get(i).table().key : null;
           keys.add(key == null ? null : key.name());
         }
-        data.addFirst(keys);
+        data.addFirst(RowKeys.operation(keys));
         sources.addFirst(rows.getFirst());
       }
     }
