@@ -12,12 +12,12 @@ The trials proposed nine settings. None was added, since each would leave the de
 | Doubt | What raises it | What settles it |
 | --- | --- | --- |
 | No quoting | Beside tabs or bars, a quoted cell whose lines are rows of the right length | A quoted header |
-| Quotes that are text | A quoted cell, and a bare one in its column that needs quotes as much | A quoted header, or `"null": ""` |
-| `COPY`'s escapes | Beside tabs or bars, or under `\N`, a backslash that starts an escape | Any other backslash, a cell that needed its quotes, or `"null": ""` |
-| Thousands | `12.500` | `12.5` or `0.125` in its column, or `"decimal"` |
+| Quotes that are text | A quoted cell, and a bare text in its column | A quoted header, a reason to quote that no bare text has, or `"null": ""` |
+| `COPY`'s escapes | Beside tabs or bars, or under `\N`, a backslash that starts an escape | Any other backslash, a cell that needed its quotes, or `"null": ""` if there is no bare `\N` |
+| Thousands | `12.500` | Beside commas, `12.5` or `0.125` in its column. Or `"decimal"` |
 | Hexadecimal | A cell of only such digits | A cell of its column that can only be Base64 |
-| Apostrophes | What Varve's writer would make, in a key or after a mark or a quoted header | A cell that it would have marked, or `"null": ""` |
-| Totals | The sum of two rows or more, with no key or a word for one. For a last row, the sum of three | A date, or a full row with a key like the one above |
+| Apostrophes | What Varve's writer would make, in a key, before a long number, or after a mark or a quoted header | For a year or a short text, a cell that it would have marked. Or `"null": ""` |
+| Totals | The sum of two rows or more, with no key or a word for one. For a last row, a sum that is unlikely by chance, or sums in all columns | A date, or a full row with a key like the one above |
 
 Rules that were dropped, each for a sound file that it would refuse:
 

@@ -18,7 +18,7 @@ The writer of CSV adds an apostrophe, and the reader kept it.
 
 ## Cost
 
-Such a text needs `"null": ""`, unless its column also has one that would have had an apostrophe.
+Such a text needs `"null": ""`. W380 made this stricter.
 
 ## Tests
 

@@ -29,13 +29,18 @@ final class Cells {
   static final String AS_IT_STANDS =
       "If the texts are meant as they stand, give the mapping \"null\": \"\"";
 
+  static final String HAS_LOST_DIGITS =
+      "is a number whose last digits a spreadsheet or a program has dropped. Export it from its source again, and keep this column as text";
+
   /** Spreadsheets translate these, so they are known by their form. */
   private static final Pattern SHEET_ERROR =
       Pattern.compile(
           "#(?:[¡¿]?\\p{Lu}[\\p{Lu}\\d/_.]++[!?]|\\p{Lu}/\\p{Lu}|NV|GETTING_DATA)|(?:Err|Fehler):5\\d\\d");
 
   private static final Set<String> NULLS = Set.of("NULL", "null", "\\N");
-  private static final Pattern ROUNDED = Pattern.compile("\\s*-?\\d(?:[.,]\\d+)?E\\+\\d{2,3}\\s*");
+  private static final Pattern ROUNDED =
+      Pattern.compile("\\s*-?\\d(?:[.,]\\d+)?[Ee]\\+\\d{2,3}\\s*");
+  private static final Pattern THOUSANDS = Pattern.compile("\\s*[+-]?[1-9]\\d{0,2}\\.\\d{3}\\s*");
   private static final Pattern WHOLE = Pattern.compile("[+-]?\\d+");
   private static final Pattern DECIMAL = Pattern.compile("[+-]?(?:\\d+(?:[.,]\\d+)?|[.,]\\d+)");
   private static final Pattern FLOATING = Pattern.compile(DECIMAL + "(?:[eE][+-]?\\d+)?");
@@ -51,19 +56,24 @@ final class Cells {
   /** Whether its null is a spreadsheet's error. A spreadsheet has no empty texts. */
   final boolean isOfSheet;
 
-  final boolean knowsDecimal;
+  /** Whether a column's other cells must tell what the point of 12.500 is. */
+  final boolean asksColumn;
+
+  /** Spreadsheets choose another separator than the comma where a point separates thousands. */
+  private final boolean doubtsPoints;
 
   private final @Nullable String noValue;
   private final boolean hasDecimalComma;
   private final @Nullable DateTimeFormatter dates;
   private final @Nullable Zone zone;
 
-  Cells(Mapping mapping) {
+  Cells(Mapping mapping, String separator) {
     String decimal = mapping.oneOf("decimal", ".", ",");
     noValue = mapping.text("null");
     isLiteral = "".equals(noValue);
     isOfSheet = noValue != null && SHEET_ERROR.matcher(noValue).matches();
-    knowsDecimal = decimal != null;
+    asksColumn = decimal == null && separator.equals(",");
+    doubtsPoints = decimal == null && !asksColumn;
     hasDecimalComma = ",".equals(decimal);
     dates =
         mapping.parsed(
@@ -108,16 +118,21 @@ final class Cells {
       throw refusal(
           cell, "is blank, so all such rows would be one entity. Export it as no value instead");
     }
-    if (!isLiteral
-        && column.type() != ValueType.DOUBLE
+    // A short one can be meant as it stands, but Doubts refuses a second.
+    if (column.type() != ValueType.DOUBLE
         && column.type() != ValueType.FLOAT
-        && cell.indexOf('+') > 0
-        && ROUNDED.matcher(cell).matches()) {
-      throw refusal(
-          cell,
-          "is a number whose last digits a spreadsheet has dropped. Export it from its source again, and keep this column as text. "
-              + AS_IT_STANDS);
+        && isRounded(cell)
+        && !(isLiteral && cell.length() <= "-4.12E+16".length())) {
+      throw refusal(cell, HAS_LOST_DIGITS);
     }
+  }
+
+  static boolean isRounded(String cell) {
+    return cell.indexOf('+') > 0 && ROUNDED.matcher(cell).matches();
+  }
+
+  static boolean mayHaveThousands(String cell) {
+    return cell.indexOf('.') > 0 && THOUSANDS.matcher(cell).matches();
   }
 
   private void requireNoMarker(String text) {
@@ -148,6 +163,10 @@ final class Cells {
           text,
           "is not a number such as 1234%s5, with no unit%s or thousands separator. The mapping's \"decimal\" chooses a point or a comma"
               .formatted(hasDecimalComma ? "," : ".", form.equals(DECIMAL) ? ", exponent" : ""));
+    }
+    if (doubtsPoints && mayHaveThousands(text)) {
+      throw refusal(
+          text, "may have a thousands separator. If not, give the mapping \"decimal\": \".\"");
     }
     return text.replace(',', '.');
   }

@@ -11,8 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Watches for cells with two readings, which are faults unless another of their column decides. */
 final class Doubts {
-  private static final Predicate<String> THOUSANDS =
-      Pattern.compile("\\s*[+-]?[1-9]\\d{0,2}\\.\\d{3}\\s*").asMatchPredicate();
+  private static final Predicate<String> YEAR =
+      Pattern.compile("'\\d\\d(?:[/-]\\d\\d)?").asMatchPredicate();
+  private static final Predicate<String> LONG_NUMBER =
+      Pattern.compile("'(?:\\+\\d|\\d{3})[^']*").asMatchPredicate();
+  private static final String MARKED =
+      "has the apostrophe that keeps a spreadsheet from altering a text, as in Varve's own CSV. Remove one from each cell that starts with one. "
+          + Cells.AS_IT_STANDS;
   private static final Predicate<String> HEX =
       Pattern.compile("\\s*(?:0[xX])?\\p{XDigit}++\\s*").asMatchPredicate();
 
@@ -37,11 +42,11 @@ final class Doubts {
     for (Column column : table.columns) {
       switch (column.type()) {
         case BIGDEC, DOUBLE, FLOAT -> {
-          if (!table.reader.knowsDecimal) {
+          if (table.reader.asksColumn) {
             open.add(
                 new Doubt(
                     column,
-                    cell -> cell.indexOf('.') >= 0 && THOUSANDS.test(cell),
+                    Cells::mayHaveThousands,
                     cell -> cell.indexOf('.') >= 0,
                     "may have a thousands separator, and no cell of this column shows otherwise. Export it without. If the point is a decimal one, give the mapping \"decimal\": \".\""));
           }
@@ -54,19 +59,39 @@ final class Doubts {
                     cell -> !cell.isBlank() && cell.indexOf('\\') < 0,
                     "may be hexadecimal or Base64, and no cell of this column shows which. Write these bytes as \\x and hexadecimal digits"));
         case STRING -> {
-          if (!table.reader.isLiteral && (column.names() || rows.hasMark || rows.startsQuoted)) {
-            boolean isVarves = rows.hasMark && rows.startsQuoted;
+          if (!table.reader.isLiteral) {
+            watchApostrophes(rows, column);
+          } else if (column.names()) {
+            int[] seen = {0};
             open.add(
                 new Doubt(
                     column,
-                    cell -> cell.startsWith("'") && Spreadsheets.wouldAlter(cell.substring(1)),
-                    cell -> !isVarves && Spreadsheets.wouldAlter(cell),
-                    "has the apostrophe that keeps a spreadsheet from altering a text, as in Varve's own CSV. Remove one from each cell that starts with one. "
-                        + Cells.AS_IT_STANDS));
+                    cell -> Cells.isRounded(cell) && ++seen[0] == 2,
+                    _ -> false,
+                    Cells.HAS_LOST_DIGITS));
           }
         }
         default -> {}
       }
+    }
+  }
+
+  /** A row that was added in a spreadsheet has none, so it settles only what people do write. */
+  private void watchApostrophes(Rows rows, Column column) {
+    Predicate<String> isMarked =
+        cell -> cell.startsWith("'") && Spreadsheets.wouldAlter(cell.substring(1));
+    Predicate<String> isSure =
+        rows.hasMark && rows.startsQuoted
+            ? _ -> true
+            : column.names() ? YEAR.negate() : LONG_NUMBER;
+    open.add(new Doubt(column, isMarked.and(isSure), _ -> false, MARKED));
+    if (column.names() || rows.hasMark || rows.startsQuoted) {
+      open.add(
+          new Doubt(
+              column,
+              isMarked.and(isSure.negate()),
+              cell -> !cell.startsWith("'") && Spreadsheets.wouldAlter(cell),
+              MARKED));
     }
   }
 

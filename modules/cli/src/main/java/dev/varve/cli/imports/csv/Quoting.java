@@ -5,6 +5,8 @@ import java.io.FilterReader;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVRecord;
@@ -20,14 +22,16 @@ final class Quoting extends FilterReader {
   private static final String EXPORT =
       "Export it again as CSV with commas, as COPY does with CSV, and psql with --csv";
 
-  /** Why a writer might quote a cell. One that quotes for some reason does for the later too. */
-  private enum Need {
-    NONE,
-    COMMA,
-    QUOTE
-  }
+  // Why a writer might quote a cell: a spreadsheet for a comma, DuckDB for #, and SQLite for a
+  // blank, an apostrophe or a character beyond ASCII. All do for a quote.
+  private static final int COMMA = 1;
+  private static final int HASH = 2;
+  private static final int BLANK = 4;
+  private static final int QUOTE = 8;
 
-  private record Seen(long line, String cell, Need need) {}
+  private record Seen(long line, String cell) {}
+
+  private record Quoted(int column, int reasons) {}
 
   private final String file;
   private final String separator;
@@ -38,12 +42,19 @@ final class Quoting extends FilterReader {
 
   private long offset;
 
-  /** By column, the quoted cell that least needs it, and the bare one that most does. */
-  private @Nullable Seen[] quoted = {};
+  /** The first cell of each sort that could have done without its quotes. */
+  private final Map<Quoted, Seen> quoted = new LinkedHashMap<>();
 
-  private @Nullable Seen[] bare = {};
+  /** By column, the line of a text with no quotes, or 0. */
+  private long[] bare = {};
+
+  /** The reasons for which this file's writer does not quote. */
+  private int ignored;
+
   private @Nullable Seen escaped;
-  private boolean hasNoEscapes;
+  private @Nullable Seen nullMark;
+  private boolean hasOtherBackslash;
+  private boolean neededQuotes;
   private boolean quotesHeader;
 
   Quoting(Reader text, String file, String separator, String noValue) {
@@ -62,10 +73,9 @@ final class Quoting extends FilterReader {
 
   /** Takes the header, and then each row that has as many cells. */
   void see(CSVRecord record, long line) {
-    boolean isHeader = quoted.length == 0;
+    boolean isHeader = bare.length == 0;
     if (isHeader) {
-      quoted = new Seen[record.size()];
-      bare = new Seen[record.size()];
+      bare = new long[record.size()];
     }
     int at = (int) (record.getCharacterPosition() - offset);
     if (at > raw.length() / 2) {
@@ -89,21 +99,36 @@ final class Quoting extends FilterReader {
   }
 
   /** Reports what the whole file has left in doubt. */
-  void judge(Consumer<RowFault> faults) {
-    if (escaped != null && !hasNoEscapes && !quotesHeader) {
-      faults.accept(doubt(escaped, "has escapes, as COPY writes them in its default format"));
+  void judge(boolean isLiteral, Consumer<RowFault> faults) {
+    if (quotesHeader) {
+      return;
     }
-    for (int i = 0; i < quoted.length && !quotesHeader; i++) {
-      Seen one = quoted[i];
-      Seen other = bare[i];
-      if (one != null && other != null && one.need().compareTo(other.need()) <= 0) {
-        faults.accept(
-            doubt(
-                one,
-                "is in quotes, and line %d has a like cell without, so they may be part of the text"
-                    .formatted(other.line())));
-      }
+    Seen ofCopy = isLiteral ? nullMark : escaped;
+    if (ofCopy != null && !hasOtherBackslash && !neededQuotes) {
+      faults.accept(
+          doubt(ofCopy, "has escapes, as COPY writes them in its default format", isLiteral));
     }
+    if (isLiteral) {
+      return;
+    }
+    // A quotation has blanks too, so it takes more than one column of them to show SQLite's habit.
+    long withBlanks =
+        quoted.keySet().stream()
+            .filter(sort -> (sort.reasons() & BLANK) != 0)
+            .map(Quoted::column)
+            .distinct()
+            .count();
+    int unheeded = ignored | (neededQuotes || withBlanks > 1 ? 0 : BLANK);
+    quoted.entrySet().stream()
+        .filter(one -> bare[one.getKey().column()] > 0 && (one.getKey().reasons() & ~unheeded) == 0)
+        .findFirst()
+        .ifPresent(one ->
+            faults.accept(
+                doubt(
+                    one.getValue(),
+                    "is in quotes, and line %d has a text without, so they may be part of the text"
+                        .formatted(bare[one.getKey().column()]),
+                    false)));
   }
 
   private void seeQuoted(int column, String cell, long line) {
@@ -114,29 +139,30 @@ final class Quoting extends FilterReader {
           "a quote here takes in whole rows, so this file seems to have no quoting. " + EXPORT);
     }
     boolean spans = cell.contains(separator) || cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0;
-    hasNoEscapes |= spans || cell.indexOf('"') >= 0;
-    Seen least = quoted[column];
+    neededQuotes |= spans || cell.indexOf('"') >= 0;
     if (!spans
         && !cell.isEmpty()
         && !cell.equals(noValue)
         && !cell.equals("\\.")
         && cell.indexOf(';') < 0
-        && cell.equals(cell.strip())
-        && (least == null || need(cell).compareTo(least.need()) < 0)) {
-      quoted[column] = new Seen(line, cell, need(cell));
+        && cell.equals(cell.strip())) {
+      quoted.putIfAbsent(new Quoted(column, reasons(cell)), new Seen(line, cell));
     }
   }
 
   private void seeBare(int column, String cell, long line) {
-    if (!hasNoEscapes && cell.indexOf('\\') >= 0 && !cell.equals("\\N")) {
-      hasNoEscapes = !ONLY_ESCAPES.matcher(cell).matches();
-      escaped = escaped == null ? new Seen(line, cell, Need.NONE) : escaped;
+    if (cell.equals("\\N")) {
+      nullMark = nullMark == null ? new Seen(line, cell) : nullMark;
+    } else if (!hasOtherBackslash && cell.indexOf('\\') >= 0) {
+      hasOtherBackslash = !ONLY_ESCAPES.matcher(cell).matches();
+      escaped = escaped == null ? new Seen(line, cell) : escaped;
     }
-    Seen most = bare[column];
+    int reasons = reasons(cell);
     // Some writers quote all texts, and no numbers.
-    if ((most == null || need(cell).compareTo(most.need()) > 0)
+    if ((bare[column] == 0 || (reasons & ~ignored) != 0)
         && cell.chars().anyMatch(c -> c == '"' || Character.isLetter(c))) {
-      bare[column] = new Seen(line, cell, need(cell));
+      bare[column] = line;
+      ignored |= (reasons & QUOTE) == 0 ? reasons : -1;
     }
   }
 
@@ -150,13 +176,24 @@ final class Quoting extends FilterReader {
             .mapToInt(line -> count(line, separator.charAt(0)))
             .toArray();
     found[0] += column;
-    found[found.length - 1] += quoted.length - 1 - column;
-    return (!separator.equals(",") || quoted.length == 1)
-        && Arrays.stream(found).allMatch(count -> count == quoted.length - 1);
+    found[found.length - 1] += bare.length - 1 - column;
+    return (!separator.equals(",") || bare.length == 1)
+        && Arrays.stream(found).allMatch(count -> count == bare.length - 1);
   }
 
-  private static Need need(String cell) {
-    return cell.indexOf('"') >= 0 ? Need.QUOTE : cell.indexOf(',') >= 0 ? Need.COMMA : Need.NONE;
+  private static int reasons(String cell) {
+    int reasons = 0;
+    for (int at = 0; at < cell.length(); at++) {
+      char c = cell.charAt(at);
+      reasons |=
+          switch (c) {
+            case ',' -> COMMA;
+            case '#' -> HASH;
+            case '"' -> QUOTE;
+            default -> c <= ' ' || c == '\'' || c > '~' ? BLANK : 0;
+          };
+    }
+    return reasons;
   }
 
   private static int count(String text, char sought) {
@@ -167,10 +204,11 @@ final class Quoting extends FilterReader {
     return count;
   }
 
-  private RowFault doubt(Seen seen, String why) {
+  private RowFault doubt(Seen seen, String why, boolean isLiteral) {
     return new RowFault(
         file,
         seen.line(),
-        "%s %s. %s. %s".formatted(Coercion.describe(seen.cell()), why, EXPORT, Cells.AS_IT_STANDS));
+        "%s %s. %s".formatted(Coercion.describe(seen.cell()), why, EXPORT)
+            + (isLiteral ? "" : ". " + Cells.AS_IT_STANDS));
   }
 }

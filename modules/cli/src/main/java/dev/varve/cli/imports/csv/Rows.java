@@ -42,6 +42,7 @@ final class Rows {
 
   final String file;
   final List<String> header;
+  final String separator;
 
   /** Whether the file starts with a byte order mark, and whether its header does with a quote. */
   final boolean hasMark;
@@ -87,7 +88,7 @@ final class Rows {
       throw fault(
           "the header has more than one of comma, semicolon, tab and |, so give the mapping a \"separator\". If this is a title, give it \"skip\"");
     }
-    String separator = chosen != null ? chosen : found.isEmpty() ? "," : found.iterator().next();
+    separator = chosen != null ? chosen : found.isEmpty() ? "," : found.iterator().next();
     String noValue = requireNonNullElse(mapping.text("null"), "");
     isLiteral = "".equals(mapping.text("null"));
     startsQuoted = start.indexOf("\"") == 0;
@@ -152,8 +153,8 @@ final class Rows {
 
   /** Reports what the whole file has left in doubt. */
   void judge(Consumer<RowFault> faults) {
-    if (quoting != null && !isLiteral) {
-      quoting.judge(faults);
+    if (quoting != null) {
+      quoting.judge(isLiteral, faults);
     }
   }
 

@@ -53,7 +53,7 @@ final class Table {
   Table(Rows rows, Mapping mapping, Function<String, Column.Named> schema) {
     file = rows.file;
     header = rows.header;
-    reader = new Cells(mapping);
+    reader = new Cells(mapping, rows.separator);
     emptyRetracts = "retract".equals(mapping.oneOf("empty", "ignore", "retract"));
     transaction = find(mapping.text("transaction"), rows);
     instant = find(mapping.text("instant"), rows);

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +28,19 @@ final class Totals {
   private final double[] sums;
 
   private final long[] terms;
+  private final double[] largest;
+
+  /** The numbers of the row that is being read, and the last decimal place of each. */
+  private final double[] values;
+
+  private final double[] units;
+  private final int[] keys;
 
   /** The columns that have had an empty cell. */
   private final BitSet gaps = new BitSet();
+
+  /** Whether a row has had no digit in its keys. */
+  private boolean hadWord;
 
   private long rows;
   private @Nullable Row first;
@@ -46,6 +57,10 @@ final class Totals {
     this.table = table;
     sums = new double[width];
     terms = new long[width];
+    largest = new double[width];
+    values = new double[width];
+    units = new double[width];
+    keys = table.columns.stream().filter(Column::identifies).mapToInt(Column::index).toArray();
     for (int index : new int[] {table.transaction, table.instant, table.user, table.reason}) {
       if (index != Table.NONE) {
         sums[index] = Double.NaN;
@@ -69,35 +84,70 @@ final class Totals {
         hasNewGap = true;
         gaps.set(i);
       }
+      values[i] = Double.isNaN(sums[i]) ? 0 : number(row.cells()[i]);
+      units[i] = unit;
     }
+    boolean isFirstWord = !hadWord && hasNoDigit(row);
+    hadWord |= isFirstWord;
     ifLast = null;
-    RowFault certain = null;
-    boolean lacksKey = hasNewGap && above != null && lacksKey(row, above);
+    RowFault certain = above == null ? null : weigh(row, above, hasNewGap, isFirstWord);
     for (int i = 0; i < sums.length; i++) {
-      double value = Double.isNaN(sums[i]) ? 0 : number(row.cells()[i]);
-      // Rows that are numbered have 1 + 2 = 3.
-      if (above != null
-          && value != 0
-          && (rows != 2 || value != 3)
-          && isSum(value, sums[i], lacksKey ? terms[i] : 0)
-          && !isDated(row)) {
-        boolean isNamed = isNamedLike(row, above);
-        if (!isNamed && (lacksKey ? terms[i] > 1 : hasNewGap && terms[i] > 2 && isBare(row))) {
-          certain = total(row, i, "above");
-        } else if (terms[i] > 1
-            ? rows >= 3 && (hasNewGap || !isNamed)
-            : rows == 1 && lacksKey && hasOnlyNumbers(row)) {
-          ifLast = total(row, i, "above");
-        }
-      }
-      sums[i] += value;
-      terms[i] += value == 0 ? 0 : 1;
+      sums[i] += values[i];
+      terms[i] += values[i] == 0 ? 0 : 1;
+      largest[i] = Math.max(largest[i], Math.abs(values[i]));
     }
     rows++;
     if (certain != null) {
       ifLast = null;
       throw certain;
     }
+  }
+
+  /** Returns the fault of a row that is a total wherever it stands, and sets {@link #ifLast}. */
+  private @Nullable RowFault weigh(Row row, Row above, boolean hasNewGap, boolean isFirstWord) {
+    boolean lacksKey =
+        (hasNewGap || (isFirstWord && hasOnlyNumbers(row) && (rows > 2 || hasGap(row))))
+            && lacksKey(row, above);
+    for (int i = 0; i < sums.length; i++) {
+      // Rows that are numbered have 1 + 2 = 3.
+      if (values[i] == 0
+          || (rows == 2 && values[i] == 3)
+          || !isSum(values[i], units[i], sums[i], lacksKey ? terms[i] : 0)
+          || isDated(row)) {
+        continue;
+      }
+      boolean isNamed = isNamedLike(row, above);
+      boolean isTelling = isTelling(i);
+      boolean isBare = terms[i] > 2 && labels(row) <= 1;
+      if (!isNamed
+          && (lacksKey ? terms[i] > 1 : isBare && (hasNewGap || (isTelling && hasGap(row))))) {
+        return total(row, i, "above");
+      }
+      boolean isUnlike =
+          hasNewGap
+              ? isTelling || hasOnlySums()
+              : !isNamed && (isTelling || (isBare && hasOnlySums()));
+      if (terms[i] > 1 ? rows > 2 && isUnlike : rows == 1 && lacksKey && hasOnlyNumbers(row)) {
+        ifLast = total(row, i, "above");
+      }
+    }
+    return null;
+  }
+
+  /** Counts, round amounts and amounts that cancel are often sums by chance. Others are not. */
+  private boolean isTelling(int index) {
+    double size = Math.abs(values[index]);
+    long digits = Math.round(size / units[index]);
+    while (digits > 0 && digits % 10 == 0) {
+      digits /= 10;
+    }
+    return digits > 100 && size > largest[index];
+  }
+
+  private boolean hasOnlySums() {
+    return IntStream.range(0, sums.length)
+        .filter(i -> Math.abs(values[i]) > 0)
+        .allMatch(i -> isSum(values[i], units[i], sums[i], terms[i]));
   }
 
   /** Reports what only the end of the file shows. */
@@ -112,12 +162,16 @@ final class Totals {
             previous.fault("this is a count of the rows. Remove it, or export with psql --csv"));
       }
     }
-    if (first == null || second == null || !isBare(first) || !lacksKey(first, second)) {
+    if (first == null
+        || second == null
+        || !hasGap(first)
+        || labels(first) > 1
+        || !lacksKey(first, second)) {
       return;
     }
     for (int i = 0; i < sums.length; i++) {
       double value = number(first.cells()[i]);
-      if (terms[i] > 3 && value != 0 && isSum(value, sums[i] - value, 0)) {
+      if (terms[i] > 3 && value != 0 && isSum(value, unit, sums[i] - value, 0)) {
         faults.accept(total(first, i, "below"));
         return;
       }
@@ -125,17 +179,15 @@ final class Totals {
   }
 
   /** A spreadsheet adds exact values, and then rounds each as it is shown. */
-  private boolean isSum(double value, double sum, long rounded) {
+  private static boolean isSum(double value, double unit, double sum, long rounded) {
     double slack = unit < 1 ? unit * Math.sqrt((double) rounded) : 0;
     return Math.abs(value - sum) <= slack + Math.abs(sum) * 1e-12;
   }
 
   /** Tells whether it has no key, or a mere word where its neighbour has one such as C-3. */
   private boolean lacksKey(Row row, Row neighbour) {
-    return table.columns.stream().anyMatch(Column::identifies)
-        && table.columns.stream()
-            .filter(Column::identifies)
-            .map(Column::index)
+    return keys.length > 0
+        && Arrays.stream(keys)
             .allMatch(i -> isEmpty(row, i) || (hasDigit(neighbour, i) && !hasDigit(row, i)));
   }
 
@@ -155,33 +207,45 @@ final class Totals {
                 column -> OF_RECORDS.contains(column.type()) && !isEmpty(row, column.index()));
   }
 
+  private boolean hasNoDigit(Row row) {
+    for (int key : keys) {
+      if (hasDigit(row, key)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private static boolean hasDigit(Row row, int index) {
-    return shape(row, index).contains("0");
+    String cell = row.cells()[index];
+    for (int at = 0; cell != null && at < cell.length(); at++) {
+      if (Character.isDigit(cell.charAt(at))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static String shape(Row row, int index) {
     return DIGITS.matcher(String.valueOf(row.cells()[index])).replaceAll("0");
   }
 
-  /** Tells whether it has an empty cell, and besides numbers at most a label. */
-  private boolean isBare(Row row) {
-    int labels = 0;
-    boolean hasGap = false;
-    for (int i = 0; i < sums.length; i++) {
-      hasGap |= isEmpty(row, i);
-      labels += !isEmpty(row, i) && Double.isNaN(sums[i]) ? 1 : 0;
-    }
-    return hasGap && labels <= 1;
+  private boolean hasGap(Row row) {
+    return IntStream.range(0, sums.length).anyMatch(i -> isEmpty(row, i));
+  }
+
+  /** Counts its cells that are no amounts. */
+  private long labels(Row row) {
+    return IntStream.range(0, sums.length).filter(i -> isLabel(row, i)).count();
   }
 
   /** Tells whether it has no text outside the columns of keys. */
   private boolean hasOnlyNumbers(Row row) {
-    BitSet texts = new BitSet();
-    for (int i = 0; i < sums.length; i++) {
-      texts.set(i, !isEmpty(row, i) && Double.isNaN(sums[i]));
-    }
-    table.columns.stream().filter(Column::identifies).forEach(key -> texts.clear(key.index()));
-    return texts.isEmpty();
+    return labels(row) == Arrays.stream(keys).filter(i -> isLabel(row, i)).count();
+  }
+
+  private boolean isLabel(Row row, int index) {
+    return !isEmpty(row, index) && Double.isNaN(sums[index]);
   }
 
   private static boolean isEmpty(Row row, int index) {

@@ -52,6 +52,7 @@ class CsvTest {
           bigdec  | 1200.50                   | {}                       | x/bigdec=1200.50}
           bigdec  | 1,234                     | {}                       | not a number
           bigdec  | 1.2E+11                   | {}                       | not a number
+          bigdec  | 1.234                     | {}                       | thousands separator
           bigdec  | 1.234                     | {'decimal': '.'}         | x/bigdec=1.234}
           bigdec  | 1,234                     | {'decimal': ','}         | x/bigdec=1.234}
           bigdec  | 1.234                     | {'decimal': ','}         | not a number
@@ -107,6 +108,8 @@ class CsvTest {
           name    | ~~                        | {'null': '#N/A'}         | {db/id=0}
           name    | 4.00123456789012E+016     | {}                       | has dropped
           name    | 4,00123E+16               | {'null': 'NULL'}         | has dropped
+          name    | 4.001234567890123e+16     | {}                       | has dropped
+          name    | 4.00123E+16               | {'null': ''}             | has dropped
           name    | 4E+16                     | {'null': ''}             | x/name=4E+16}
           string  | "NULL"                    | {'null': 'NULL'}         | x/string=NULL}
           tuple   | 1                         | {}                       | cannot hold a tuple
@@ -144,6 +147,13 @@ class CsvTest {
           id→string¶1→"a, b"¶2→plain¶3→"3\"""¶4→""    ! {}                ! 0 !
           id→string¶"1"→"a"¶"2"→"b"                  ! {}                ! 0 !
           id→string¶1→"a"¶2→17                       ! {}                ! 0 !
+          id→string¶1→"Unit #7"¶2→High Road          ! {}                ! 0 !
+          id→string¶1→"Unit #7"¶2→Flat #2            ! {}                ! 2 ! part of the text
+          note|string¶"Ann Lee"|Hull¶Bob|"Köln"      ! {}                ! 0 !
+          id|string¶1|"Ann Lee"¶2|Bob¶3|"a|b"        ! {}                ! 0 !
+          note|string¶"As is"|a b¶Bob|"As was"       ! {}                ! 2 ! part of the text
+          id→string¶1→a\\nb¶2→\\N                    ! {'null': ''}      ! 3 ! has escapes
+          id→string¶1→"a¶b"¶2→\\N                    ! {'null': ''}      ! 0 !
           id→string¶1→Hail¶2→"¶3→Flood¶4→"           ! {}                ! 3 ! whole rows
           id→string→long¶1→"Roof→1¶2→3"→2            ! {'null': ''}      ! 2 ! whole rows
           id→string¶1→"a→b¶c"                        ! {}                ! 0 !
@@ -159,6 +169,18 @@ class CsvTest {
           name,string,long¶C-1,a,100¶Total,,100      ! {}                ! 3 ! row of totals
           name,string,long¶C-1,a,2024¶,b,2024        ! {}                ! 0 !
           name,long¶C-1,1¶C-2,1¶C-3,2¶Total,4        ! {}                ! 5 ! row of totals
+          name,string,long¶C-1,a,5¶C-2,,6¶Sum,,11¶C-3,a,1 ! {}           ! 4 ! row of totals
+          name,string,long¶C-1,a,5¶C-2,,6¶C-3,a,7¶Sum,,18¶Mean,,6 ! {}   ! 5 ! row of totals
+          name,note,bigdec¶C-1,,0.33¶C-2,a,0.33¶C-3,a,0.33¶Sum,,1.00 ! {} ! 5 ! row of totals
+          name,note,long¶a,,51¶b,x,62¶c,x,73¶Sum,,186¶In EUR,, ! {}      ! 5 ! row of totals
+          name,long¶north,5¶south,6¶east,7¶Total,18  ! {}                ! 5 ! row of totals
+          name,note,long¶a,x,51¶b,x,62¶c,x,73¶Sum,all,186 ! {}           ! 5 ! row of totals
+          name,long¶none,0¶low,1¶mid,2¶high,3        ! {}                ! 0 !
+          name,note,long¶a,x,100¶b,x,200¶c,x,300¶d,x,600 ! {}            ! 0 !
+          name,long,double¶a,1,41¶b,1,22¶c,1,30¶d,3,26 ! {}              ! 0 !
+          name,note,long,double¶C-1,x,1,4¶C-2,x,0,2¶C-3,x,1,3¶C-4,,2,2 ! {} ! 0 !
+          name,note,long¶u1,x,1¶u2,x,0¶u3,x,1¶ann,x,2 ! {}               ! 0 !
+          note,long¶,125¶a,-125¶b,317¶,317¶c,1       ! {}                ! 0 !
           long¶100¶200¶300                           ! {}                ! 0 !
           string,note,long¶a,a,100¶b,b,200¶c,,300    ! {}                ! 0 !
           long,name¶1,a¶2,b¶3,                       ! {}                ! 0 !
@@ -174,7 +196,11 @@ class CsvTest {
           id;double¶1;12.500                         ! {}                ! 2 ! thousands separator
           id,bigdec¶1,12.500                         ! {'decimal': '.'}  ! 0 !
           id,bigdec¶1,12.500¶2,0.125                 ! {}                ! 0 !
-          id;bigdec¶1;12.5¶2;1.125                   ! {}                ! 0 !
+          id,bigdec¶1,12.5¶2,1.125                   ! {}                ! 0 !
+          id;bigdec¶1;12.5¶2;1.125                   ! {}                ! 3 ! thousands separator
+          id→bigdec¶1→12.500¶2→0.125                 ! {}                ! 2 ! thousands separator
+          id;bigdec¶1;12.5¶2;1.125                   ! {'decimal': '.'}  ! 0 !
+          name¶4E+16¶4E+16                           ! {'null': ''}      ! 3 ! has dropped
           bytes¶00ff00ff¶0x48656C6C6F                ! {}                ! 2 ! hexadecimal
           bytes¶abcd¶\\x00                           ! {}                ! 2 ! hexadecimal
           bytes¶abcd¶AP8=                            ! {}                ! 0 !
@@ -183,6 +209,10 @@ class CsvTest {
           name¶'0012345                              ! {'null': ''}      ! 0 !
           name¶'tis¶O'Brien                          ! {}                ! 0 !
           name¶'95¶007                               ! {}                ! 0 !
+          name¶'0012345¶9912348                      ! {}                ! 2 ! apostrophe
+          name¶P-9¶'P-1                              ! {}                ! 3 ! apostrophe
+          string¶17¶'+49 30 1                        ! {}                ! 3 ! apostrophe
+          string¶'2024'¶'-'                          ! {}                ! 0 !
           string¶'95                                 ! {}                ! 0 !
           """)
   void aFileWithTwoReadingsIsRefusedAndAnOrdinaryOneIsNot(

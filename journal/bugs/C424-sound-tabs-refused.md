@@ -1,0 +1,27 @@
+# C424: DuckDB's and SQLite's files with tabs were refused
+
+## Found by
+
+A model that tested the fixes of loading, and had not written them.
+
+## How it showed
+
+DuckDB writes `"Unit #7"` and SQLite `"Ann Lee"`, beside bare cells. Both were refused.
+
+## Cause
+
+`Quoting` knew only commas and quotes as reasons to quote.
+
+## Fix
+
+It knows these writers' reasons too, and a bare text anywhere in the file disproves one. Blanks count if two columns show the habit, or some cell needed its quotes.
+
+SQLite's `"Ann Lee"` above `Bob`, with no more evidence, is still refused. Those are the very bytes that `COPY` writes for a quotation above a word, so no reader can tell, and loading it would bring L68 back.
+
+## Cost
+
+That one file needs commas or `"null": ""`.
+
+## Tests
+
+`CsvTest`.
