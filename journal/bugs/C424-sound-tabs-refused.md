@@ -1,5 +1,7 @@
 # C424: DuckDB's and SQLite's files with tabs were refused
 
+**It is open.** One sort of SQLite's files cannot be told from `COPY`'s text.
+
 ## Found by
 
 A model that tested the fixes of loading, and had not written them.
@@ -24,4 +26,4 @@ That one file needs commas or `"null": ""`.
 
 ## Tests
 
-`CsvTest`.
+`CsvTest`. `sound_tabs_refused.py` shows what is left.
