@@ -220,6 +220,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | [The changed tests, read](changed-tests-read.md) | Whether each test that changed after 0.6.0 is as strict, and new seeds |
 | [Failures that nobody has explained](unexplained-failures.md) | Rare sightings with no proved cause |
 | [Fixes, tried](fixes-tried.md) | Independent tries of the fixes since 0.5.0, and the leads that have not been traced |
+| [Trials after 0.7.0](trials-after-0.7.0.md) | Independent tries of that release and of its first fixes, and their leads |
 | [Bugs](bugs/) | One file for each bug: who found it, its cause, its fix and its test |
 | [Rights, tried](rights-tried.md) | What an independent try of rights and sign-in found |
 | [Writes, tried](writes-tried.md) | An independent try of refusals, late constraints, dated imports, reused values and the serial stage |

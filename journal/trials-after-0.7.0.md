@@ -1,0 +1,86 @@
+# Trials of 0.7.0, and of its first fixes
+
+Models that had not written the code tried it on real processes, on one crowded machine. Each find has its own file in [bugs](bugs), or a row in the README if it is open.
+
+## Of 0.7.0
+
+Each took 45 to 55 minutes.
+
+| Part | Found | Held |
+| --- | --- | --- |
+| A record under faults, with a checker of its own | W363 | Ten runs and about 660,000 calls had no lost write, key saved twice, false conflict, wrong answer or leak. The load was at most 200 transactions a second |
+| Clients at the stated limits | W364, C414 to C417 | About 10,000 reads against a model, by every interface |
+| The operator's tools | L75, L76, C418 | 3,159 writes through wipes, a replacement and killed backups; the upgrade from 0.6.0 |
+
+Two of the ten records failed by the harness's own mistakes, two were stopped, and one reported a copy that heard its conflict again (see the leads).
+One run of `run_sql.py`, seed 77101, failed with 39 time-outs and late calls, beside a second cluster on its cores. It was not run again, so the promises of time are not shown either way.
+
+## Of the fixes
+
+Each took 15 to 30 minutes. Every one found something, and 20 of the 41 finds were brought by the fixes.
+
+| Fixes | Finds | Brought by the fixes |
+| --- | --- | --- |
+| Storage | 4 | 2: W371, C419 |
+| Loading | 9 | 5 ordinary loads that were refused |
+| Clients | 5 | 2: C421, C422 |
+| Erasure | 6 | 1: W372 |
+| Queries | 7 | 4, of which three advised a remedy that gave a wrong total |
+| SQL and the console | 7 | 4: W391, C430 to C432 |
+| The writer's admission | 3 | 2: C428, C429 |
+
+Most of those came from a new refusal or limit that was wider than its cause. The kinds' tests drew bad inputs well, and ordinary ones too narrowly.
+
+## Changed tests
+
+The same models read the tests that the fixes changed. These were not as strict as before:
+
+| Test | Then |
+| --- | --- |
+| `GuardedPaymentTest`, and `testing/promises/check.py` | Tightened. The harness has not run with the new `check.py` |
+| `ReferenceTest`, and the loader's `CsvTest` | Tightened |
+| `QueryComparison` | Tightened in part. It still excuses a refusal for equal rows after a remedy, and judges an advised query as a new question |
+| `BacklogTest`, in place of `PreparationLimiterTest` | It left the first 10 s of an overload unbounded, and dropped the counts of refusals. See [admission](admission.md) |
+| `moved_cluster_still_acknowledges.py` | It takes the manual's new first step, and now requires that retirement is what stops the old cluster |
+
+## Leads
+
+These were read in the code or seen once, and have no test. Those that could lose data, answer wrongly or leak come first in each list.
+
+**Storage**
+
+- A restore that is killed just after it has made the catalog, and is run again after the old cluster has refused more keys, may lose those refusals (`Restore.finishedEarlier`).
+- Adding a folder shortened a salvage twice, since the journal of a member that missed a change is dropped whole. `StoppedLog.peek` may take a value that was accepted and not chosen.
+- `OldCluster` takes the old folders' tokens, but not their revocations.
+- `credentials NAME` from two copies of a directory makes two certificates, and `--revoke` knows one. A drill with `--credentials-from` makes nodes' certificates that production accepts.
+- `ClusterDir.set` takes no lock, so two `member replace` at once could lose a mark.
+- `JoinCheck` advises `--as-of` the indexed t, which is 0 for a salvage with no index. `verify` says "Sound" when it has skipped the unique values.
+- A restore that 0.7.0 began from a backup with unlisted log would be refused by this release.
+
+**Clients**
+
+- Python and `varve transact` date a call by a clock that stops while the machine is suspended. The Python client of 0.7.0 still raises attempts by itself.
+- A refusal in Java or an import takes the next attempt, which wipes a mark that shuts a key out (`PlaceKeys.isShutOut`).
+- A copy that was sent 38 ms after its key's refusal heard that conflict again, and not `refused-before`. W376 may have been its cause.
+- Tried families are above 2^31, and some caches cast a family to `int`.
+- `from` with nanoseconds is rounded down, so a poller that adds 1 ns gets a transaction again. In a CSV of one column, nil and the empty text are alike.
+- A query with `with` and `limit` gives a `next` that is always refused. A slow stream keeps its unsaved transaction, uncounted.
+- Two limits are not stated: a history of over 500,000 components, and a SQL table of 17,000 attributes.
+
+**Queries and SQL**
+
+- `[:db/id :xform name]` silently leaves its key out.
+- Equal given rows that no result uses are now refused. So are an input that meets a float and a long, and a default of `false` behind `boolean`.
+- `(SELECT z.paidAt …)` names its column `paidat`. An `=` in `ON` can cost an `IN` its index.
+
+**Erasure**
+
+- Restoring an old key store of 0.7.0 brings back its longer grace.
+- The first `find` after the upgrade reads every sealed value, saves no progress, and fails other threads meanwhile.
+- If a `seal/*` attribute was renamed under 0.7.0, every step may fail. One subject whose step cannot be written again stops a whole sweep.
+
+**The writer**
+
+- Imports beside an overload were not tried. Notes and guards on one large claim get about 150 answers a second.
+- `SendWindow` opens by only 5 a second after a refusal.
+- Time in storage counts toward a function's 30 s, so many slow reads could make a quick function `too-large`.
