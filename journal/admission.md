@@ -71,7 +71,7 @@ The parts were not timed one by one.
 - **The lease is still renewed on the commit strand,** where syncs and tickets have no bound.
 - **`MissedTurns` keeps its own rule,** and those that wait in its line keep what they have read. A guard reaches it from about 2,000 components, by arithmetic. `db/retractEntity` still reads each component.
 - **Costly turns on many different families have no bounded share.** Others wait behind at most 600 of them.
-- **A queue overshoots before an overload is recognised.** `BacklogTest` bounds waits only after the first 10 to 12 s, where the test of the old rules did from about the first second.
+- **A queue overshoots before an overload is recognised.** `BacklogTest` allows 2 s and one second's excess, which is 11 s at ten times the rate. The old rules kept 200 ms from about the first second. A cold writer fails the old bound of 3 s, and is held to 4.
 - **A family's line is entered too early for some writes and too late for others:** [C434](bugs/C434-writes-that-repeat-a-fact.md) and [C435](bugs/C435-notes-after-a-long-history.md).
 - **`SendWindow` opens slowly in an idle peer,** by five places a second, and has no bound on how long its oldest write is passed over. This is from reading it.
 - Not measured: HTTP writes, guarded writes at several times the best rate, peers of 0.7.0, which have no window, and three runs of each case.

@@ -64,6 +64,8 @@ class BacklogTest {
   void lastingOverloadKeepsTheFullRateAndAShortQueueAndThenEnds(int times) {
     steps(2000, times);
     assertThat(waitsMs).hasSize(2001);
+    // It bears two seconds, and one second's excess.
+    assertThat(waitsMs).allMatch(ms -> ms <= 2000 + 1000L * (times - 1));
     assertThat(waitsMs.subList(1200, 2001)).allMatch(ms -> ms <= 500);
 
     int before = refused;
@@ -77,6 +79,7 @@ class BacklogTest {
     keptNs = Backlog.LONG_NS;
     steps(2000, 3);
     assertThat(waitsMs).hasSize(2001);
+    assertThat(waitsMs).allMatch(ms -> ms <= 4000);
     assertThat(waitsMs.subList(1000, 2001)).allMatch(ms -> ms >= 2800 && ms <= 3000);
 
     keptNs = Backlog.SHORT_NS;
