@@ -24,6 +24,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | --- | --- |
 | [Log replication](log-replication.md) | Why the writer appends straight to a quorum, not through Raft, and how that survives an old disk |
 | [Limiting growth](growth-limit.md) | Why a log group of one or two does not grow, and each sequence that could let a former group run |
+| [Moving a database](moving.md) | Keeping the old cluster stopped, and comparing a backup with it |
 | [The limit on growth, tried](growth-limit-tried.md) | An independent try of moves, growth and salvage, and a reading of the changed fault tests |
 | [One release back](one-release-back.md) | How 0.5.0 is refused while 0.6.0 is not, and what had to stay for it |
 | [Former groups](former-groups.md) | Why members that start together ask the other storage nodes, and what no rule can detect |
@@ -114,6 +115,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | [Finding records](finding-records.md) | The console's lists, and `starts-with?` as a range |
 | [Parquet extracts](parquet-extract.md) | The library, one rename for exactly once, decimal types and speed |
 | [SQL's engine](sql-engine.md) | Why a type checker stands in front of H2, H2's wrong answers, and counting its memory |
+| [SQL's memory and windows](sql-memory-and-windows.md) | Taking SQL's memory from the peer's budget, and adding windows up outside H2 |
 | [The SQL port](sql-port.md) | Which port, rights between two fetches, and settings that are refused |
 | [SQL, tried from its manual](sql-tried.md) | A model with two references, two wrong answers, and statements that ended a peer |
 | [Constraints and SQL's batches, tried](constraints-and-sql-tried.md) | Two models, planted mistakes, and two wrong answers that neither model found |

@@ -17,7 +17,7 @@ One run of `run_sql.py`, seed 77101, failed with 39 time-outs and late calls, be
 
 ## Of the fixes
 
-Each took 15 to 30 minutes. Every one found something, and 20 of the 41 finds were brought by the fixes.
+Each took 12 to 23 minutes. Every one found something, and 20 of the 41 finds were brought by the fixes.
 
 | Fixes | Finds | Brought by the fixes |
 | --- | --- | --- |
@@ -40,7 +40,7 @@ The same models read the tests that the fixes changed. These were not as strict 
 | `GuardedPaymentTest`, and `testing/promises/check.py` | Tightened. The harness has not run with the new `check.py` |
 | `ReferenceTest`, and the loader's `CsvTest` | Tightened |
 | `QueryComparison` | Tightened in part. It still excuses a refusal for equal rows after a remedy, and judges an advised query as a new question |
-| `BacklogTest`, in place of `PreparationLimiterTest` | It left the first 10 s of an overload unbounded, and dropped the counts of refusals. See [admission](admission.md) |
+| `BacklogTest`, in place of `PreparationLimiterTest` | Bounded again in part. It lacks the counts of refusals, and allows a cold writer 4 s, since the old 3 s fails. See [admission](admission.md) |
 | `moved_cluster_still_acknowledges.py` | It takes the manual's new first step, and now requires that retirement is what stops the old cluster |
 
 ## Leads
