@@ -31,6 +31,8 @@ Each took 12 to 23 minutes. Every one found something, and 20 of the 41 finds we
 
 Most of those came from a new refusal or limit that was wider than its cause. The kinds' tests drew bad inputs well, and ordinary ones too narrowly.
 
+One more model tried the fixes of those finds for 20 minutes, and found L80 and W396 to W398, which are open. It did not run the second fixes of admission, or most of erasure's.
+
 ## Changed tests
 
 The same models read the tests that the fixes changed. These were not as strict as before:
@@ -69,9 +71,15 @@ These were read in the code or seen once, and have no test. Those that could los
 
 **Queries and SQL**
 
+- Today's figures followed `SET varve.as_of = 2; LISTEN x`, and a `SET` with curly quotes. After `BEGIN; SELECT set_config('varve.as_of', '2'::text, true)` and `ROLLBACK`, queries were still refused.
+- Two branches with `(min ?r 25M)` count once. The `max` of the given texts "1,000.00" and "90.00" is "90.00".
 - `[:db/id :xform name]` silently leaves its key out.
 - Equal given rows that no result uses are now refused. So are an input that meets a float and a long, and a default of `false` behind `boolean`.
 - `(SELECT z.paidAt …)` names its column `paidat`. An `=` in `ON` can cost an `IN` its index.
+
+**Loading**
+
+- Two rows with the key `4.001234567890123E16` merged. A total under only two rows was saved.
 
 **Erasure**
 
