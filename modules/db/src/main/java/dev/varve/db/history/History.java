@@ -125,11 +125,16 @@ public final class History {
 
   /** Reads {@link PackedLayers} that lie one after another, or the mark of a giant. */
   public static History unpack(byte[] packed) {
-    if (packed.length == 1) {
+    return read(new ByteReader(packed));
+  }
+
+  /** As {@link #unpack}, for all that a reader has left. */
+  public static History read(ByteReader in) {
+    if (in.remaining() == 1) {
       return GIANT;
     }
     List<Layer> layers = new ArrayList<>();
-    for (ByteReader in = new ByteReader(packed); in.remaining() > 0; ) {
+    while (in.remaining() > 0) {
       layers.add(Layer.read(in));
     }
     return of(layers);
@@ -138,10 +143,18 @@ public final class History {
   /** Packs the history for one reply, and so without compressing it. */
   public byte[] pack() {
     ByteWriter out = new ByteWriter(heapBytes());
+    write(out);
+    return out.toArray();
+  }
+
+  /** Writes what {@link #pack} returns. */
+  public void write(ByteWriter out) {
     for (Layer layer : layers) {
       PackedLayers.writePlain(layer, out);
     }
-    return isGiant() ? new byte[1] : out.toArray();
+    if (isGiant()) {
+      out.writeByte(0);
+    }
   }
 
   /** Shows a visitor the targets of refs that are not components, until it returns false. */
