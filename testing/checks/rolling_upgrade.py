@@ -21,7 +21,7 @@ from http_support import Findings, components, get, health, post, run, seconds_u
 from upgrade_load import CLAIMS, QUERY, AppClient, HttpClient, Load, audit, change
 from varve import Peer, attribute
 
-LAST_RELEASE = "2f0ff918"
+LAST_RELEASE = "dd91c872a"
 COUNTS = {"storage": 3, "transactors": 2, "indexers": 2, "relays": 2, "peers": 2}
 # Both releases write runs, and relays hold too little to answer without them.
 OPTIONS = {"indexer": ["--index-after", "2000"], "relay": ["--cache", "1m"]}
@@ -211,7 +211,8 @@ def judge(load: Load, log: list[Any], found: Findings) -> None:
 
 def check() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--old", type=Path, help=f"a checkout of the old release. Default: {LAST_RELEASE}, from git")
+    parser.add_argument("--release", default=LAST_RELEASE, help="the old release's commit. Default: the last release")
+    parser.add_argument("--old", type=Path, help="a checkout of the old release, in place of --release")
     parser.add_argument("--keep", type=Path, help="a folder in which to leave the cluster and its logs")
     parser.add_argument("--port", type=int, default=0, help="as for varve init")
     options = parser.parse_args()
@@ -220,7 +221,7 @@ def check() -> None:
         folder = (options.keep or Path(temporary)).resolve()
         folder.mkdir(exist_ok=True)
         if not options.old:
-            sources = subprocess.check_output(["git", "archive", "--prefix=old/", LAST_RELEASE])
+            sources = subprocess.check_output(["git", "archive", "--prefix=old/", options.release])
             subprocess.run(["tar", "--extract"], input=sources, cwd=folder, check=True)
         subprocess.run(["bin/varve", "--version"], check=True)  # It builds now, and not under load.
         old = (options.old or folder / "old").resolve()
