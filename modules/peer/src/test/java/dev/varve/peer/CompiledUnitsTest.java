@@ -18,7 +18,7 @@ class CompiledUnitsTest {
   @CsvSource({
     "peer/PeerDatabase, pullInTime",
     "peer/relayed/RelayedDb, start",
-    "peer/relayed/PeerCache, join",
+    "peer/relayed/HistoryStore, put",
     "db/pull/Walker, row",
     "db/pull/Walker, nested"
   })

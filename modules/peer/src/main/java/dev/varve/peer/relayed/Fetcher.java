@@ -84,7 +84,7 @@ final class Fetcher {
     countIfRepeat(held.get(reply.found().getFirst().key()), reply.found().getFirst());
     for (Found found : reply.found()) {
       Held asked = held.get(found.key());
-      Held joined = keep(asked, found, true);
+      Held joined = keep(asked, found);
       if (asked != null && joined != null && joined.coversT() >= t) {
         histories.add(joined);
       }
@@ -118,12 +118,11 @@ final class Fetcher {
   private Fetched takeLone(Held held, Read read, Reply reply) {
     long t = read.micros() == Position.NEVER ? read.t() : reply.dateT();
     long neededT = read.judged() ? read.t() : t;
-    boolean keeps = cache.fits(reply.head().lastFamily());
     List<Found> sent = reply.found();
     Found first = sent.getFirst();
     Held asked = first.key().equals(held.key()) ? held : null;
     countIfRepeat(asked, first);
-    Held wanted = keep(asked, first, keeps);
+    Held wanted = keep(asked, first);
     require(
         t >= 0
             && wanted != null
@@ -132,7 +131,7 @@ final class Fetcher {
     List<Held> histories = new ArrayList<>(sent.size());
     histories.add(wanted);
     for (int i = 1; i < sent.size(); i++) {
-      Held joined = keep(null, sent.get(i), keeps);
+      Held joined = keep(null, sent.get(i));
       if (joined != null && joined.coversT() >= neededT) {
         histories.add(joined);
       }
@@ -147,8 +146,8 @@ final class Fetcher {
   }
 
   /** As {@link PeerCache#join}. During a spell the peer's own database gets the history too. */
-  private @Nullable Held keep(@Nullable Held asked, Found found, boolean keeps) {
-    Held joined = cache.join(asked, found, keeps);
+  private @Nullable Held keep(@Nullable Held asked, Found found) {
+    Held joined = cache.join(asked, found);
     TieredDb own = busy.reaching(0);
     if (joined != null && own != null) {
       own.offer(joined.key(), joined.history(), joined.coversT());

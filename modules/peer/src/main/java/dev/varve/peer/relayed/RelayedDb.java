@@ -30,6 +30,7 @@ import dev.varve.runtime.flow.FifoCache;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,11 +94,12 @@ public final class RelayedDb implements Backend {
 
   /** What a fetch brings during a spell goes to the peer's own database, so all is fetched once. */
   private void handOver() {
-    List<Held> all = cache.all();
-    for (int first = 0; first < all.size(); first += Batches.SIZE) {
+    for (Iterator<Held> all = cache.all().iterator(); all.hasNext(); ) {
       Map<Key, Held> batch = new LinkedHashMap<>();
-      all.subList(first, Math.min(all.size(), first + Batches.SIZE))
-          .forEach(held -> batch.put(held.key(), held));
+      while (all.hasNext() && batch.size() < Batches.SIZE) {
+        Held held = all.next();
+        batch.put(held.key(), held);
+      }
       var unused = fetcher.fetchAhead(batch, newestDb().t());
     }
   }
@@ -123,7 +125,7 @@ public final class RelayedDb implements Backend {
   /** Caches the families that came with a poll, where a look-up of their values finds them. */
   void keepWritten(News news) {
     for (Found found : news.written()) {
-      cache.join(null, found, false);
+      cache.join(null, found);
     }
     for (Hint hint : news.hints()) {
       holders.put(hint.value(), Ids.of(hint.family(), 0));

@@ -37,9 +37,9 @@ class PeerCacheTest {
   @Test
   void wordThatNothingHasChangedExtendsOnlyAnEntryThatReachesIt() {
     extend(found(-1, 10, 2, 5));
-    assertThat(cache.join(null, found(12, 30), false)).isNull();
+    assertThat(cache.join(null, found(12, 30))).isNull();
     assertHolds(10, 2, 5);
-    assertThat(cache.join(null, found(5, 30), false)).isNotNull();
+    assertThat(cache.join(null, found(5, 30))).isNotNull();
     assertHolds(30, 2, 5);
   }
 
@@ -56,23 +56,23 @@ class PeerCacheTest {
   void aReplyThatWasOvertakenShortensNothing() {
     Held asked = cache.get(CLAIM);
     extend(found(-1, 20, 2, 14));
-    assertThat(cache.join(asked, found(-1, 10, 2), false).coversT()).isEqualTo(10);
+    assertThat(cache.join(asked, found(-1, 10, 2)).coversT()).isEqualTo(10);
     assertHolds(20, 2, 14);
   }
 
   @Test
-  void whatComesOnceTakesLittleRoomAndPushesOutNothingThatCameAgain() {
+  void whatComesOncePushesOutNothingThatCameAgain() {
     extend(found(-1, 10, 2));
     extend(found(2, 20));
     for (long family = 100; family < 100_000; family++) {
-      var _ = cache.join(null, new Found(Key.family(family), -1, 20, new byte[0]), false);
+      var _ = cache.join(null, new Found(Key.family(family), -1, 20, new byte[0]));
     }
     assertHolds(20, 2);
-    assertThat(metrics.values().get("peer_cache_bytes")).isLessThan(2_200_000);
+    assertThat(metrics.values().get("peer_cache_bytes")).isLessThan(16 << 20);
   }
 
   private void extend(Found found) {
-    var _ = cache.join(cache.get(CLAIM), found, false);
+    var _ = cache.join(cache.get(CLAIM), found);
   }
 
   private void assertHolds(long coversT, long... times) {
