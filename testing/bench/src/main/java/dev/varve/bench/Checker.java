@@ -21,7 +21,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,16 +35,15 @@ final class Checker {
   private final Past past;
   private final Consumer<Statement> evidence;
 
-  private final int retellOneIn;
-  private final AtomicLong answers = new AtomicLong();
+  private final boolean retells;
 
   Checker(StandardLoad load, Consumer<Statement> evidence) {
-    this(load, evidence, 1);
+    this(load, evidence, true);
   }
 
-  /** Retelling a story costs more than reading it, so a run that is short of cores may sample. */
-  Checker(StandardLoad load, Consumer<Statement> evidence, int retellOneIn) {
-    this.retellOneIn = retellOneIn;
+  /** Retelling a story costs more than reading it, so a large run does it for a sample. */
+  Checker(StandardLoad load, Consumer<Statement> evidence, boolean retells) {
+    this.retells = retells;
     this.load = load;
     this.past = load.past();
     this.evidence = evidence;
@@ -164,9 +162,9 @@ final class Checker {
     }
   }
 
-  /** Tells whether the next answer is one of those whose every value is checked. */
+  /** Tells whether every value is checked. */
   boolean retells() {
-    return answers.getAndIncrement() % retellOneIn == 0;
+    return retells;
   }
 
   /** Returns the version that an answer shows, if the claim ever has it. */

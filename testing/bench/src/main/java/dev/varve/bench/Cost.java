@@ -10,13 +10,18 @@ enum Cost {
   WRITERS,
   COMPILING,
   COLLECTING,
-  /** The threads that make load, with the reads that they make and check. */
+  /** The threads that make load, with the reads that they make. */
   DRIVER_THREADS,
   /** Inside the peer's calls, on the caller's thread. */
   IN_CLAIMS,
   IN_DATALOG,
   IN_HISTORIES,
-  CHECKING,
+  /** Writing answers down. */
+  RECORDING,
+  /** By the clock, in the young pauses that {@link Pauses} counts. */
+  PAUSED,
+  /** Bytes of the heap. */
+  ALLOCATED,
   RELAY_CALLS("varve_peer_relay_calls_total"),
   STORAGE_CALLS("varve_segment_client_requests_total"),
   FILE_READS("varve_peer_shared_reads_total"),

@@ -25,6 +25,9 @@ final class Crew {
 
   private static final long LATE_NS = Plan.SECOND_NS / 100;
 
+  /** Threads that end take the cores, so none does until this long after the last call was due. */
+  private static final long LINGER_NS = Plan.SECOND_NS / 2;
+
   private record Call(long intendedNs, Runnable action) {}
 
   private final Deque<Call> prepared = new ArrayDeque<>();
@@ -33,6 +36,7 @@ final class Crew {
   private final LongFunction<Runnable> calls;
   private final Semaphore recalls = new Semaphore(0);
   private volatile boolean behind;
+  private volatile long lastNs;
   private int holding;
   private int resting;
 
@@ -75,6 +79,9 @@ final class Crew {
       behind = call.intendedNs < clock.nowNs() - LATE_NS;
       Anatomy.beforeSleep();
       due = clock.reach(call.intendedNs);
+      if (!due) {
+        clock.reach(lastNs + LINGER_NS);
+      }
     } finally {
       handOver();
     }
@@ -90,6 +97,7 @@ final class Crew {
         long ns;
         do {
           ns = arrivals.getAsLong();
+          lastNs = ns == Long.MAX_VALUE ? lastNs : ns;
           prepared.add(new Call(ns, prepare(ns)));
         } while (ns != Long.MAX_VALUE
             && ns - prepared.getFirst().intendedNs < BATCH_NS

@@ -87,13 +87,16 @@ final class Digest {
           " %s %s/%s",
           measure.name().toLowerCase(Locale.ROOT), brief(waits.p50Ms()), brief(waits.p99Ms()));
     }
-    out.format("%n");
+    out.format(
+        "%n  p99.9 ms: claim %s commit %s%n",
+        brief(stretch.of(Measure.CLAIM).p999Ms()), brief(stretch.of(Measure.COMMIT).p999Ms()));
     out.format("%s", Tables.costs(stretch));
     out.format(
-        "A peer's compiling since its start: %.1f s%n",
+        "A peer's compiling since its start: %.1f s. Most resident: %d MiB%n",
         between(-plan.warmupSeconds(), stretch.to()).whole().spent(Cost.COMPILING)
             / 1e9
-            / plan.readers());
+            / plan.readers(),
+        seconds.peakResidentMiB());
     ToDoubleFunction<Cost> relays = cost -> stretch.perRead(used.of(Layout.Group.RELAYS, cost));
     out.format(
         "Relay us/read: %.0f (compiling %.0f, collecting %.0f), with %.3f calls to storage%n",

@@ -17,8 +17,8 @@ final class Driver {
   private Driver() {}
 
   /**
-   * Returns once the plan has ended, leaving a tally and evidence in a folder. SIGTERM ends it
-   * early, once the calls that were due have been made.
+   * Returns once the plan has ended, leaving a tally, evidence and a transcript in a folder.
+   * SIGTERM ends it early, once the calls that were due have been made.
    */
   static void run(Plan plan, int index, Target target, Path out)
       throws IOException, InterruptedException, ExecutionException {
@@ -32,18 +32,14 @@ final class Driver {
               clock.stop();
               saved.completeOnTimeout(null, 2, TimeUnit.MINUTES).join();
             }));
-    try (Tally tally = new Tally(plan, index, out.resolve(name + Tally.SUFFIX));
-        Evidence evidence = new Evidence(out.resolve(name + Evidence.SUFFIX))) {
-      play(
-          new Seat(
-              index,
-              plan,
-              StandardLoad.of(plan.scale()),
-              target,
-              clock,
-              tally,
-              evidence,
-              new DriverMeter()));
+    try (Tally tally = new Tally(plan, index, out.resolve(name + Tally.SUFFIX))) {
+      try (Evidence evidence = new Evidence(out.resolve(name + Evidence.SUFFIX));
+          Transcript transcript = new Transcript(out, name, plan.retellOneIn())) {
+        StandardLoad load = StandardLoad.of(plan.scale());
+        play(
+            new Seat(
+                index, plan, load, target, clock, tally, evidence, transcript, new DriverMeter()));
+      }
       tally.ended();
     } finally {
       saved.complete(null);
@@ -58,7 +54,10 @@ final class Driver {
       Writes writes = new Writes(seat, reads, neighbours, visibility);
       List<Future<?>> parts =
           List.of(
-              threads.submit(reads::first),
+              threads.submit(() -> {
+                reads.first();
+                new Rehearsal(seat).run();
+              }),
               threads.submit(reads::run),
               threads.submit(writes::run),
               threads.submit(visibility::run),

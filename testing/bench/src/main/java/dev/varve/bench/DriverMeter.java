@@ -1,8 +1,8 @@
 package dev.varve.bench;
 
 import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,7 +13,10 @@ final class DriverMeter {
   /** Reading a thread's clock is a system call, so only one read in so many is timed. */
   private static final int TIMED_ONE_IN = 4;
 
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  /** Drivers that all looked at once would fill the cores, so each looks up to this much early. */
+  private static final long SPREAD_NS = Plan.SECOND_NS / 2;
+
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static final OperatingSystemMXBean SYSTEM =
       (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
 
@@ -42,9 +45,10 @@ final class DriverMeter {
   void run(Seat seat) {
     ThreadTimes threads = new ThreadTimes(ProcessHandle.current().pid());
     Map<Cost, Long> before = new EnumMap<>(Cost.class);
+    long earlyNs = SPREAD_NS * seat.index() / seat.plan().drivers().size();
     for (int second : seat.plan().windowEnds()) {
       long atNs = seat.plan().nsAt(second);
-      if (!seat.clock().reach(atNs)) {
+      if (!seat.clock().reach(atNs - earlyNs)) {
         return;
       }
       Map<Cost, Long> totals = new EnumMap<>(Cost.class);
@@ -55,6 +59,7 @@ final class DriverMeter {
         totals.putAll(timed);
         totals.put(Cost.DRIVER_THREADS, DriverThreads.processorNs());
         totals.put(Cost.PROCESS, SYSTEM.getProcessCpuTime());
+        totals.put(Cost.ALLOCATED, THREADS.getTotalThreadAllocatedBytes());
         totals.putAll(seat.target().costs());
       }
       totals.forEach((cost, total) ->

@@ -123,7 +123,8 @@ final class LocalRun implements Callable<Integer> {
     trial.startDrivers(false, 0);
     trial.play(List.of(), null);
     if (warmup.summary(Summary.WINDOW_SECONDS).wrongAnswers() > 0) {
-      throw new WrongAnswer("the warm-up had one: see %s and the others", fleet.log("driver-0"));
+      throw new WrongAnswer(
+          "the warm-up had one: see above, and %s and the others", fleet.log("driver-0"));
     }
     if (!pace.floor) {
       try (Connection connection = Varve.connect(cluster.dir())) {

@@ -31,7 +31,10 @@ enum Measure {
   /** No thread was free, or the timer was late, as when the host takes the core. */
   LATE("starting late"),
   /** Asleep in the call: for a relay, storage or a lock. */
-  BLOCKED("for a reply");
+  BLOCKED("for a reply"),
+  /** See {@link Pauses}. Drivers that only write are left out. */
+  PAUSE("a peer's young pause"),
+  FULL_COLLECTION("a peer's full collection");
 
   /** The largest part of the wait, for the whole claims in the sample of {@link Anatomy}. */
   static final List<Measure> CAUSES = List.of(COMPUTING, QUEUED, PAUSED, LATE, BLOCKED);

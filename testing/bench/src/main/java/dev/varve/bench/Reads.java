@@ -2,33 +2,27 @@ package dev.varve.bench;
 
 import dev.varve.api.Basis;
 import dev.varve.api.HistoryRequest;
+import dev.varve.bench.Transcript.Asked;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.oracle.Dice;
 import dev.varve.oracle.load.Claim;
-import dev.varve.oracle.load.Past;
-import dev.varve.oracle.load.Readers;
 import dev.varve.oracle.load.Write;
 import java.lang.management.ManagementFactory;
+import java.time.Instant;
 import java.util.BitSet;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
-/** One driver's reads: a Poisson stream of its own, and own-write reads for its neighbours. */
+/**
+ * One driver's reads: a Poisson stream of its own, and own-write reads for its neighbours. Answers
+ * go to the {@link Transcript}, and are checked after the run.
+ */
 final class Reads {
   static final double OWN_WRITE_SHARE = 0.10;
-  private static final double HISTORY_SHARE = 0.05;
-  private static final double DATALOG_SHARE = 0.10;
-  private static final double PAST_SHARE = 0.40;
-
-  /** Commits are not quite in tick order, so readers choose among ticks at least this old. */
-  private static final double REORDERING_SECONDS = 0.05;
 
   /** Two claims that share a bit make the second count as read before. */
   private static final int SEEN_BITS = 1 << 24;
-
-  private static final List<Question> QUESTIONS = List.of(Question.values());
 
   /** Made once, since a stack trace for each would take the cores from the other reads. */
   @SuppressWarnings("StaticAssignmentOfThrowable")
@@ -38,10 +32,7 @@ final class Reads {
 
   private final Seat seat;
   private final Plan plan;
-  private final Checker checker;
-  private final QueryChecker queryChecker;
-  private final Readers readers;
-  private final Readers.Route route;
+  private final Draws draws;
   private final Arrivals arrivals;
   private final Calls ownWrites = new Calls(Runnable::run);
 
@@ -56,11 +47,8 @@ final class Reads {
   Reads(Seat seat) {
     this.seat = seat;
     plan = seat.plan();
-    checker = new Checker(seat.load(), seat.evidence()::add, plan.retellOneIn());
-    queryChecker = new QueryChecker(seat.load(), checker, seat.evidence()::add);
-    readers = plan.uniformClosed() ? seat.load().readers().uniformClosed() : seat.load().readers();
-    route = readers.route(Math.max(0, seat.index() - plan.writers()), plan.readers());
-    arrivals = new Arrivals(plan, seat.index(), route.share());
+    draws = new Draws(plan, seat.load(), seat.index());
+    arrivals = draws.arrivals();
   }
 
   /** Reads one whole claim at once, whenever the plan starts, to time this process's start. */
@@ -73,7 +61,7 @@ final class Reads {
       markSeen(claim);
       shownT.accumulateAndGet(answer.t(), Math::max);
       if (!plan.floor()) {
-        checker.checkClaim(claim, Basis.NEWEST, answer);
+        seat.transcript().add(new Asked(-1, claim, Basis.NEWEST, 0, 0), answer);
       }
     } catch (RuntimeException e) {
       seat.tally().failed(-1, e, Measure.CLAIM);
@@ -100,7 +88,7 @@ final class Reads {
    * Reads a claim that another peer has just written, on the calling thread.
    *
    * @param askedNs when the other peer had its acknowledgment, which the read is counted under
-   * @param done told whether there was an answer, before that is checked
+   * @param done told whether there was an answer, before that is written down
    */
   void ownWrite(Write write, long t, long askedNs, Consumer<Boolean> done) {
     ownWrites.start(() -> {
@@ -117,10 +105,11 @@ final class Reads {
         done.accept(true);
         shownT.accumulateAndGet(answer.t(), Math::max);
         stopwatch = seat.meter().start();
-        if (!plan.floor() && checker.checkClaim(write.claim(), basis, answer) < write.version()) {
-          throw new WrongAnswer("%s is missing at t = %d", write, answer.t());
+        if (!plan.floor()) {
+          seat.transcript()
+              .add(new Asked(askedNs, write.claim(), basis, t, write.version()), answer);
         }
-        stopwatch.lap(Cost.CHECKING);
+        stopwatch.lap(Cost.RECORDING);
       } catch (RuntimeException e) {
         if (answer == null) {
           done.accept(false);
@@ -132,54 +121,28 @@ final class Reads {
     });
   }
 
-  /** Returns how many ticks this peer can be expected to hold. */
-  private long ticks(Stage stage) {
-    long reordered = Writes.TICKS_PER_BLOCK + (long) (stage.writesPerSecond() * REORDERING_SECONDS);
-    return Math.max(plan.firstTick(), seat.load().past().ticksAt(shownT.get()) - reordered);
-  }
-
-  private Runnable draw(long intendedNs) {
-    Stage stage = plan.stageAt(intendedNs);
-    Dice dice = new Dice(plan.startMicros(), seat.index(), intendedNs);
-    long ticks = ticks(stage);
-    Claim claim = stage.routed() ? route.claim(dice, ticks) : readers.claim(dice, ticks);
-    double kind = dice.fraction() * (1 - OWN_WRITE_SHARE);
-    Measure moment =
-        dice.fraction() * (1 - OWN_WRITE_SHARE) >= PAST_SHARE
-            ? Measure.NEWEST
-            : dice.percent(50) ? Measure.BY_DATE : Measure.BY_NUMBER;
+  /** Returns the read that is due at some moment. */
+  Runnable draw(long intendedNs) {
+    Draws.Drawn drawn = draws.at(intendedNs, shownT.get());
+    Claim claim = drawn.claim();
+    Instant date = drawn.date();
     Basis basis =
-        moment == Measure.NEWEST
-            ? Basis.NEWEST
-            : past(readers.tickInLife(dice, claim, ticks), moment, dice);
-    if (kind < DATALOG_SHARE) {
-      return new Query(intendedNs, claim, basis, dice.pick(QUESTIONS));
+        date != null
+            ? Basis.NEWEST.asOf(date)
+            : drawn.moment() == Measure.BY_NUMBER ? Basis.NEWEST.asOf(drawn.asOfT()) : Basis.NEWEST;
+    Question question = drawn.question();
+    if (question != null) {
+      return new Query(intendedNs, claim, basis, question, drawn.argument());
     }
     Measure novelty = markSeen(claim) ? Measure.READ_BEFORE : Measure.FIRST_READ;
-    return kind < DATALOG_SHARE + HISTORY_SHARE
+    return drawn.kind() == Measure.HISTORY
         ? new History(intendedNs, claim, basis)
-        : new WholeClaim(intendedNs, claim, basis, moment, novelty, state(claim, ticks));
-  }
-
-  private Measure state(Claim claim, long ticks) {
-    int opened = seat.load().schedule().opened(claim.rank(), ticks);
-    return claim.generation() == opened - 1 ? Measure.OPEN : Measure.CLOSED;
-  }
-
-  private Basis past(long tick, Measure moment, Dice dice) {
-    Past past = seat.load().past();
-    if (moment == Measure.BY_NUMBER) {
-      return Basis.NEWEST.asOf(past.tOf(tick));
-    }
-    return Basis.NEWEST.asOf(
-        tick < plan.scale().pastTicks()
-            ? past.instant(past.tOf(tick)).plusMillis(dice.below(2))
-            : plan.dateOf(tick));
+        : new WholeClaim(intendedNs, claim, basis, drawn.moment(), novelty, drawn.state());
   }
 
   /** The newest basis never goes back, and holds the peer's own writes. */
-  private Basis owed(Basis basis) {
-    return isNewest(basis) ? basis.atLeast(Math.max(shownT.get(), writtenT.get())) : basis;
+  private long leastT(Basis basis) {
+    return isNewest(basis) ? Math.max(shownT.get(), writtenT.get()) : 0;
   }
 
   private static boolean isNewest(Basis basis) {
@@ -194,7 +157,7 @@ final class Reads {
     return before;
   }
 
-  /** A read that has been drawn, and is made, checked and tallied when it falls due. */
+  /** A read that has been drawn, and is made, written down and tallied when it falls due. */
   private abstract class Read<T> implements Runnable {
     final Claim claim;
     final Basis basis;
@@ -217,8 +180,8 @@ final class Reads {
 
     abstract T call();
 
-    /** Returns the t of a right answer. */
-    abstract long check(Basis owed, T answer);
+    /** Returns the answer's t. */
+    abstract long record(Asked asked, T answer);
 
     @Override
     public void run() {
@@ -227,7 +190,7 @@ final class Reads {
         if (beganNs > hopelessNs) {
           throw HOPELESS;
         }
-        Basis owed = owed(basis);
+        Asked asked = new Asked(intendedNs, claim, basis, leastT(basis), 0);
         DriverMeter.Stopwatch stopwatch = seat.meter().start();
         T answer;
         long doneNs;
@@ -242,11 +205,11 @@ final class Reads {
           seat.tally().waited(intendedNs, doneNs, cause);
         }
         if (!plan.floor()) {
-          long t = check(owed, answer);
+          long t = record(asked, answer);
           if (isNewest(basis)) {
             shownT.accumulateAndGet(t, Math::max);
           }
-          stopwatch.lap(Cost.CHECKING);
+          stopwatch.lap(Cost.RECORDING);
         }
         seat.tally().waited(intendedNs, doneNs, measures);
       } catch (RuntimeException e) {
@@ -267,8 +230,8 @@ final class Reads {
     }
 
     @Override
-    long check(Basis owed, Target.Pulled answer) {
-      checker.checkClaim(claim, owed, answer);
+    long record(Asked asked, Target.Pulled answer) {
+      seat.transcript().add(asked, answer);
       return answer.t();
     }
   }
@@ -284,8 +247,8 @@ final class Reads {
     }
 
     @Override
-    long check(Basis owed, HistoryRequest.Page answer) {
-      checker.checkHistory(claim, owed, answer);
+    long record(Asked asked, HistoryRequest.Page answer) {
+      seat.transcript().add(asked, answer);
       return answer.t();
     }
   }
@@ -294,10 +257,10 @@ final class Reads {
     private final Question question;
     private final String argument;
 
-    Query(long intendedNs, Claim claim, Basis basis, Question question) {
+    Query(long intendedNs, Claim claim, Basis basis, Question question, String argument) {
       super(intendedNs, claim, basis, Measure.DATALOG, question.measure);
       this.question = question;
-      argument = question.argument(seat.load().people(), claim);
+      this.argument = argument;
     }
 
     @Override
@@ -306,8 +269,8 @@ final class Reads {
     }
 
     @Override
-    long check(Basis owed, Target.Found answer) {
-      queryChecker.check(question, claim, owed, answer);
+    long record(Asked asked, Target.Found answer) {
+      seat.transcript().add(asked, question, answer);
       return answer.t();
     }
   }

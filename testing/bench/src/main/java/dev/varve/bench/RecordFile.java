@@ -11,7 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 
-/** A file of small records that is only appended to, and may end in the middle of one. */
+/** A file of records that is only appended to, and may end in the middle of one. */
 final class RecordFile implements AutoCloseable {
   private static final int LONGEST_RECORD = 1024;
 
@@ -46,6 +46,17 @@ final class RecordFile implements AutoCloseable {
       flush();
     }
     fields.accept(buffer.put((byte) kind));
+  }
+
+  /** Takes a record of any length, with its kind in its first byte. */
+  synchronized void add(byte[] record) {
+    for (int at = 0, length; at < record.length; at += length) {
+      if (!buffer.hasRemaining()) {
+        flush();
+      }
+      length = Math.min(record.length - at, buffer.remaining());
+      buffer.put(record, at, length);
+    }
   }
 
   synchronized void flush() {

@@ -2,12 +2,17 @@ package dev.varve.bench;
 
 import dev.varve.api.Connection;
 import dev.varve.model.VarveException;
+import dev.varve.oracle.load.Scale;
+import dev.varve.oracle.load.StandardLoad;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /** The folder that holds one run's plan, tallies, evidence and report, or several such folders. */
@@ -17,7 +22,14 @@ record RunFolder(Path path) {
   /** Replaces the run in this folder. Those in subfolders stay. */
   void save(Plan plan) throws IOException {
     Files.createDirectories(path);
-    for (String suffix : List.of(Tally.SUFFIX, Evidence.SUFFIX, Summary.SUFFIX)) {
+    for (String suffix :
+        List.of(
+            Tally.SUFFIX,
+            Evidence.SUFFIX,
+            Summary.SUFFIX,
+            Transcript.SUFFIX,
+            Transcript.OPEN_SUFFIX,
+            Marking.SUFFIX)) {
       for (Path stale : files(suffix, 1)) {
         Files.delete(stale);
       }
@@ -48,19 +60,62 @@ record RunFolder(Path path) {
   }
 
   Audit.Result audit(Connection connection, Audit.Share share) throws IOException {
+    check();
+    mark(files(Transcript.OPEN_SUFFIX));
     List<Path> evidence = files(Evidence.SUFFIX);
     if (evidence.isEmpty()) {
       throw VarveException.invalid(path + " holds no driver's evidence");
     }
-    return Audit.run(connection, lastPlan(), evidence, share);
+    Audit.Result result = Audit.run(connection, lastPlan(), evidence, share);
+    for (Path verdict : files(Marking.SUFFIX)) {
+      if (Files.size(verdict) > 0) {
+        throw new WrongAnswer("the log is right, but %s holds a wrong answer", verdict);
+      }
+    }
+    return result;
   }
 
+  /** First checks the answers of the drivers that have ended. */
   Summary summary(int windowSeconds) throws IOException {
     List<Path> tallies = files(Tally.SUFFIX);
     if (tallies.isEmpty()) {
       throw VarveException.invalid(path + " holds no driver's tally");
     }
-    return Summary.of(plan(), tallies, windowSeconds);
+    Summary summary;
+    // A driver that ends meanwhile must not count as ended while its answers are unchecked.
+    do {
+      check();
+      summary =
+          Summary.of(
+              plan(),
+              Stream.concat(tallies.stream(), files(Marking.SUFFIX).stream()).toList(),
+              windowSeconds);
+    } while (!files(Transcript.SUFFIX).isEmpty());
+    return summary;
+  }
+
+  /** Replaces each closed transcript with its verdict and evidence. */
+  private void check() throws IOException {
+    List<Path> transcripts = files(Transcript.SUFFIX);
+    mark(transcripts);
+    for (Path transcript : transcripts) {
+      Files.delete(transcript);
+    }
+  }
+
+  private static void mark(List<Path> transcripts) {
+    Map<Scale, StandardLoad> loads = new ConcurrentHashMap<>();
+    Parallel.each(
+        transcripts.size(),
+        i -> {
+          Path transcript = transcripts.get(i);
+          Plan plan = Json.MAPPER.readValue(transcript.resolveSibling(PLAN), Plan.class);
+          try {
+            Marking.run(plan, loads.computeIfAbsent(plan.scale(), StandardLoad::of), transcript);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 
   /**

@@ -11,4 +11,5 @@ record Seat(
     RunClock clock,
     Tally tally,
     Evidence evidence,
+    Transcript transcript,
     DriverMeter meter) {}

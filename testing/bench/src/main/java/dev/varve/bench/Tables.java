@@ -113,8 +113,18 @@ final class Tables {
         each.applyAsDouble(Cost.BYTES_OUT) / 1e3);
     out.format("Slowest 1%% of claims / all, in %%:%s%n", shares(stretch, Measure.KINDS));
     out.format("  mostly:%s%n", shares(stretch, Measure.CAUSES));
+    Report.Waits young = stretch.of(Measure.PAUSE);
+    Report.Waits full = stretch.of(Measure.FULL_COLLECTION);
     out.format(
-        "Driver us/read: %.0f (checking %.0f)%n", driver, micros.applyAsDouble(Cost.CHECKING));
+        "Heap: %.1f KB a read; %d pauses, mean %.1f ms, longest %.0f; %d full collections, longest %.0f%n",
+        each.applyAsDouble(Cost.ALLOCATED) / 1e3,
+        young.count(),
+        stretch.spent(Cost.PAUSED) / 1e6 / Math.max(1, young.count()),
+        young.maxMs(),
+        full.count(),
+        full.maxMs());
+    out.format(
+        "Driver us/read: %.0f (recording %.0f)%n", driver, micros.applyAsDouble(Cost.RECORDING));
     return out.toString();
   }
 
@@ -140,7 +150,7 @@ final class Tables {
     Formatter out = new Formatter(Locale.ROOT);
     if (report.ended() < plan.drivers().size()) {
       out.format(
-          "INCOMPLETE: %d drivers left a tally, and %d have ended%n",
+          "INCOMPLETE: %d drivers left a tally, and %d have ended and been checked%n",
           report.drivers(), report.ended());
     }
     out.format(

@@ -63,10 +63,15 @@ final class Tally implements AutoCloseable {
   private final Map<String, Long> problems = new ConcurrentHashMap<>();
 
   Tally(Plan plan, int driver, Path path) throws IOException {
+    this(plan, path);
+    file.add(BEGAN, out -> out.putLong(plan.startMicros()).putInt(driver));
+  }
+
+  /** Makes one that adds to a driver's. */
+  Tally(Plan plan, Path path) throws IOException {
     timedFromNs = plan.warmupSeconds() * Plan.SECOND_NS;
     endNs = plan.endNs();
     file = new RecordFile(path);
-    file.add(BEGAN, out -> out.putLong(plan.startMicros()).putInt(driver));
   }
 
   static void read(Path path, Listener listener) {
@@ -182,8 +187,9 @@ final class Tally implements AutoCloseable {
     file.close();
   }
 
+  /** Dividing first keeps the sign from changing, and the code with it, as the timing begins. */
   private int millis(long ns) {
-    return (int) Math.floorDiv(ns - timedFromNs, 1_000_000);
+    return (int) (Math.floorDiv(ns, 1_000_000) - timedFromNs / 1_000_000);
   }
 
   private static int micros(long ns) {

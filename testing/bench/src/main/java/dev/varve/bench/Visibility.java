@@ -45,7 +45,8 @@ final class Visibility {
       long lacking = t - seat.target().knownT();
       long seenNs = seat.clock().nowNs();
       if (lacking > 0) {
-        long dueInNs = (long) (lacking * Plan.SECOND_NS / Math.max(1, writesPerSecond(seenNs)));
+        double rate = seat.plan().stageAt(seenNs).writesPerSecond();
+        long dueInNs = (long) (lacking * Plan.SECOND_NS / Math.max(1, rate));
         long restNs = Math.clamp(dueInNs / 2 - EARLY_NS, LOOK_NS, Plan.SECOND_NS / 4);
         seat.clock().reach(seenNs + restNs);
         continue;
@@ -60,15 +61,6 @@ final class Visibility {
         }
       }
     }
-  }
-
-  private double writesPerSecond(long ns) {
-    Plan plan = seat.plan();
-    int stage = 0;
-    while (stage < plan.stages().size() - 1 && ns >= plan.endNs(stage)) {
-      stage++;
-    }
-    return plan.stages().get(stage).writesPerSecond();
   }
 
   private synchronized long aheadNs() {

@@ -18,6 +18,7 @@ final class Watch {
   /** Returns when the run ends. */
   static void run(Seat seat) throws IOException {
     Dice dice = new Dice(seat.index());
+    Pauses pauses = new Pauses();
     int residentMiB = peakResidentMiB();
     for (long second = 0; second < seat.plan().endNs() / Plan.SECOND_NS; second++) {
       long atNs = second * Plan.SECOND_NS + dice.below(Plan.SECOND_NS);
@@ -32,6 +33,10 @@ final class Watch {
                 atNs, atNs + Math.min(ageMicros, Tally.FAILED_MICROS) * 1000, Measure.STALENESS);
       }
       seat.tally().sampled(atNs, status == null ? 0 : status.unindexedFacts(), residentMiB);
+      if (seat.index() >= seat.plan().writers()) {
+        pauses.look(seat.tally(), atNs);
+      }
+      seat.transcript().flush();
       if ((second + seat.index()) % SAVE_SECONDS == 0) {
         residentMiB = peakResidentMiB();
         seat.tally().flush();

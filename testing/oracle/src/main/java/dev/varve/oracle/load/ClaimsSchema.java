@@ -104,6 +104,12 @@ public final class ClaimsSchema {
 
   private ClaimsSchema() {}
 
+  public static List<String> attributes() {
+    return definitions().stream()
+        .map(definition -> String.valueOf(((Map<?, ?>) definition).get("db/ident")))
+        .toList();
+  }
+
   public static boolean isRef(String attribute) {
     return REFS.contains(attribute);
   }
