@@ -91,6 +91,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | [The figures of 0.2.0](figures-0.2.0.md) | The full-size run, failovers and lists, as they were measured before that |
 | [The fetch storm](fetch-storm.md) | New roots and cold starts at full scale, a comparison that misled, and reading around |
 | [One budget for a heap](heap-budget.md) | What ran nodes out of memory, a compact schema, and caches that give way |
+| [Counting before decoding](counting-before-decoding.md) | The workroom for large fetches and replies, and a count that takes no lock |
 | [Memory for reads](read-memory.md) | One bound for large reads, and giant families by slice |
 | [What a cached pull costs](pull-cost.md) | One walk of each entity, measuring on a noisy machine, and pulls and histories of giants |
 | [One walker](one-walker.md) | A pull that needs only layers, what it costs to compile, and rights that judge a family at once |

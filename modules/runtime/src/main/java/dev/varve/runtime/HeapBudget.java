@@ -26,6 +26,7 @@ public final class HeapBudget {
 
   private static final int LEAST_STEPS = 2;
   private static final int SMALLEST_LARGE_ARRAY = 512 << 10;
+  private static final long MOST_WORKROOM_BYTES = 96 << 20;
 
   private record Cache(long wantedBytes, LongConsumer resize) {}
 
@@ -45,7 +46,7 @@ public final class HeapBudget {
   /** Keeps resizes in order. It is taken before this object's own lock. */
   private final Object resizing = new Object();
 
-  private long heldBytes;
+  private volatile long heldBytes;
   private long wantedBytes;
   private volatile int steps = STEPS;
 
@@ -74,9 +75,16 @@ public final class HeapBudget {
   public final class Account implements AutoCloseable {
     private final Map<String, Long> held = new HashMap<>();
     private final Map<String, Cache> caches = new HashMap<>();
+    private final Workroom workroom =
+        new Workroom(
+            Math.min(MOST_WORKROOM_BYTES, limitBytes / 4), bytes -> hold("workroom", bytes));
     private boolean closed;
 
     private Account() {}
+
+    public Workroom workroom() {
+      return workroom;
+    }
 
     /** Adds a cache, which is told its size now and whenever that changes. */
     public void cache(String name, long bytes, LongConsumer resize) {
@@ -115,6 +123,12 @@ public final class HeapBudget {
       return set(name, bytes, limitBytes);
     }
 
+    /** Tells whether so much more could be held. It takes no lock. */
+    public boolean hasRoomFor(long moreBytes) {
+      return heldBytes + moreBytes <= limitBytes;
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only under the lock.
     private boolean set(String name, long bytes, long mostBytes) {
       synchronized (HeapBudget.this) {
         long more = closed ? 0 : bytes - held.getOrDefault(name, 0L);
@@ -130,7 +144,8 @@ public final class HeapBudget {
 
     /** Exports the figures of the whole process. */
     public void export(Metrics metrics) {
-      metrics.gauge("heap_held_bytes", "Heap that caches must leave free", () -> (double) held());
+      metrics.gauge(
+          "heap_held_bytes", "Heap that caches must leave free", () -> (double) heldBytes);
       metrics.gauge(
           "heap_cache_share",
           "The share of their configured sizes that caches now have",
@@ -138,6 +153,7 @@ public final class HeapBudget {
     }
 
     @Override
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only under the lock.
     public void close() {
       synchronized (HeapBudget.this) {
         if (!closed) {
@@ -149,10 +165,6 @@ public final class HeapBudget {
       }
       balance();
     }
-  }
-
-  private synchronized long held() {
-    return heldBytes;
   }
 
   private void balance() {

@@ -48,7 +48,7 @@ class RelayOverloadTest {
   @Test
   void listsAreRefusedBeforeClaims() {
     whileStorageStalls(stall -> {
-      List<CompletableFuture<?>> lists = stall.start(LISTS, RelayOverloadTest::list);
+      List<CompletableFuture<?>> lists = stall.start(LISTS, stall::list);
       double refused = stall.figure("peer_relay_refusals");
       assertThat(refused).isPositive();
 
@@ -71,9 +71,10 @@ class RelayOverloadTest {
   @Test
   void aRefusedReadBacksOffAndGoesNowhereElse() {
     whileStorageStalls(stall -> {
-      List<CompletableFuture<?>> reads = stall.start(SINGLE_READS, RelayOverloadTest::single);
+      List<CompletableFuture<?>> reads = stall.start(SINGLE_READS, stall::unshared);
       double refusals = stall.figure("peer_relay_refusals");
       double admitted = stall.figure("peer_relay_calls") - refusals;
+      assertThat(refusals).isPositive();
       assertThat(SINGLE_READS - admitted).isPositive();
       assertThat(refusals).isLessThanOrEqualTo(MOST_TRIES * (SINGLE_READS - admitted));
       assertThat(stall.storage.caught()).as("fetches of one entity").isLessThan(10);
@@ -84,7 +85,7 @@ class RelayOverloadTest {
   @Test
   void whatIsInMemoryIsNeverRefused() {
     whileStorageStalls(stall -> {
-      List<CompletableFuture<?>> reads = stall.start(SINGLE_READS, RelayOverloadTest::single);
+      List<CompletableFuture<?>> reads = stall.start(SINGLE_READS, stall::unshared);
       Stage stage = stall.stage;
       stage.trial.write("p3", Claims.setReserve(1, 5));
       Basis dated = Basis.NEWEST.asOf(Instants.ofMicros(stage.rig.admin.wallMicros()));
@@ -163,10 +164,6 @@ class RelayOverloadTest {
     return db.pull("[*]", Ids.transaction(2));
   }
 
-  private static Object list(Database db) {
-    return db.pullMany("[*]", LongStream.range(3, 15).mapToObj(Ids::transaction).toList());
-  }
-
   private static void whileStorageStalls(Consumer<Stall> race) {
     Stage.play(1, stage -> race.accept(new Stall(stage)));
   }
@@ -176,6 +173,7 @@ class RelayOverloadTest {
     final Stage stage;
     final SimNetwork.Trap storage;
     private final SimNetwork.Trap elsewhere;
+    private long absentFamily = 1000;
 
     Stall(Stage stage) {
       this.stage = stage;
@@ -194,6 +192,21 @@ class RelayOverloadTest {
     private static boolean isElsewhere(SimNetwork.Message message) {
       return message.rpc().equals("segments.read")
           || (message.to().equals("r2") && !message.rpc().equals(RelayLoad.ASK.name()));
+    }
+
+    Object list(Database db) {
+      return afterAnAbsentOne(db, LongStream.range(3, 15));
+    }
+
+    Object unshared(Database db) {
+      return afterAnAbsentOne(db, LongStream.of(2));
+    }
+
+    /** A peer would make one call for all the reads that begin alike. */
+    private Object afterAnAbsentOne(Database db, LongStream transactions) {
+      LongStream absent = LongStream.of(Ids.of(absentFamily++, 0));
+      return db.pullMany(
+          "[*]", LongStream.concat(absent, transactions.map(Ids::transaction)).boxed().toList());
     }
 
     double figure(String name) {

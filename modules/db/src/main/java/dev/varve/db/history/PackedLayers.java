@@ -63,6 +63,26 @@ public final class PackedLayers {
     }
   }
 
+  /** Returns about what {@link History#unpack} would take of the heap, by the layers' heads. */
+  public static long unpackedBytes(byte[] packed) {
+    long bytes = 0;
+    for (ByteReader in = new ByteReader(packed); in.remaining() > 1; ) {
+      int entities = in.readLength();
+      for (int skipped = 0; skipped < 3; skipped++) {
+        in.readVarLong();
+      }
+      int length = 0;
+      for (int i = 0; i < entities; i++) {
+        in.readVarLong();
+        length += in.readVarInt();
+      }
+      int stored = in.readVarInt();
+      in.skip(stored == 0 ? length : stored);
+      bytes += length + (long) entities * (Long.BYTES + Integer.BYTES);
+    }
+    return bytes;
+  }
+
   static byte[] body(ByteReader in, int length) {
     int stored = in.readVarInt();
     if (stored == 0) {

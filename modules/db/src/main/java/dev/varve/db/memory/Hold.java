@@ -50,12 +50,19 @@ public final class Hold implements AutoCloseable {
       clear();
       return;
     }
-    // Nobody comes between the two steps, so a read that has room keeps it.
-    synchronized (all) {
-      clear();
-      if (!add(history.layers(), 0, mostForNeeds(history.heapBytes())) && !closed) {
-        throw refusal();
-      }
+    // The old is given back last, so a read that has room keeps it.
+    List<Layer> oldLayers = List.copyOf(layers);
+    long oldOtherBytes = otherBytes;
+    long oldBytes = countedBytes;
+    long mostBytes = mostForNeeds(history.heapBytes() - oldBytes);
+    forget();
+    boolean added =
+        add(history.layers(), 0, Math.min(mostBytes, Long.MAX_VALUE - oldBytes) + oldBytes);
+    if (oldBytes > 0) {
+      all.remove(oldLayers, oldOtherBytes);
+    }
+    if (!added && !closed) {
+      throw refusal();
     }
   }
 
@@ -94,6 +101,10 @@ public final class Hold implements AutoCloseable {
     if (countedBytes > 0) {
       all.remove(layers, otherBytes);
     }
+    forget();
+  }
+
+  private void forget() {
     layers.clear();
     otherBytes = 0;
     uncountedBytes = 0;

@@ -74,7 +74,8 @@ class TlsSessionTest {
           byte[] sent = new byte[size];
           new Random(size).nextBytes(sent);
           ByteWriter request = TlsChannel.startRequest(new ByteWriter(), size, "echo");
-          ByteReader outcome = new ByteReader(connection.exchange(request.writeBytes(sent)));
+          ByteReader outcome =
+              new ByteReader(connection.exchange(request.writeBytes(sent), _ -> {}));
           assertThat(outcome.readVarLong()).isEqualTo(size);
           assertThat(outcome.readByte()).isZero();
           assertThat(Arrays.equals(outcome.readBytes(), sent)).as("%d bytes", size).isTrue();

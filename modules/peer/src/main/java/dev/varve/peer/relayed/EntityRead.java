@@ -58,7 +58,10 @@ public final class EntityRead implements Source {
       return likelyHolder;
     }
     if (fetched.first().key().kind() != Key.Kind.VALUE) {
-      backend.findHolder(value, atT);
+      try (Hold meanwhile = backend.readMemory().hold()) {
+        meanwhile.need(fetched.first().history());
+        backend.findHolder(value, atT);
+      }
     }
     return Ids.NONE;
   }

@@ -3,6 +3,7 @@ package dev.varve.peer.relayed;
 import dev.varve.db.TieredDb;
 import dev.varve.db.history.History;
 import dev.varve.db.history.Key;
+import dev.varve.db.history.PackedLayers;
 import dev.varve.db.memory.Hold;
 import dev.varve.db.memory.ReadMemory;
 import dev.varve.feed.RelayProtocol.Found;
@@ -15,10 +16,12 @@ import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.peer.relayed.PeerCache.Held;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Workroom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +40,9 @@ final class Fetcher {
       return histories.getFirst();
     }
   }
+
+  /** Layers may be merged with those that are held, and stay a while before a read counts them. */
+  private static final int COPIES = 3;
 
   private final Host host;
   private final Relays relays;
@@ -69,8 +75,41 @@ final class Fetcher {
    */
   Fetched fetch(Held held, boolean holderWillDo, long t, long micros, boolean judged) {
     Read read = new Read(t, micros, judged, List.of(held.want(holderWillDo)));
-    Object answer = ask(read);
-    return answer instanceof Reply reply ? takeLone(held, read, reply) : (Fetched) answer;
+    Object answer = held.history().heapBytes() < Hold.LARGE_BYTES ? ask(read) : askWith(held, read);
+    if (!(answer instanceof Reply reply)) {
+      return (Fetched) answer;
+    }
+    long bytes = unpackedBytes(reply);
+    return bytes < Workroom.LARGE_BYTES
+        ? takeLone(held, read, reply)
+        : inRoom(reply, bytes, () -> takeLone(held, read, reply));
+  }
+
+  /** Counts what is held while the rest is asked for, since the cache may let it go. */
+  private Object askWith(Held held, Read read) {
+    try (Hold room = memory.hold()) {
+      room.need(held.history());
+      return ask(read);
+    }
+  }
+
+  private static long unpackedBytes(Reply reply) {
+    List<Found> sent = reply.found();
+    long bytes = 0;
+    for (int i = 0; i < sent.size(); i++) {
+      bytes += PackedLayers.unpackedBytes(sent.get(i).packed());
+    }
+    return bytes;
+  }
+
+  /** Unpacks a large reply once there is room. The reply itself is counted while it waits. */
+  private <T> T inRoom(Reply reply, long unpackedBytes, Supplier<T> unpack) {
+    try (Hold waiting = memory.hold();
+        Workroom.Place place = host.heap().workroom().place()) {
+      waiting.need(reply.found().stream().mapToLong(found -> found.packed().length).sum());
+      host.await(place.enter(COPIES * unpackedBytes));
+      return unpack.get();
+    }
   }
 
   /** Brings one or more of some histories up to t. They are cached, since they are read later. */
@@ -80,6 +119,13 @@ final class Fetcher {
     if (!(answer instanceof Reply reply)) {
       return ((Fetched) answer).histories;
     }
+    long bytes = unpackedBytes(reply);
+    return bytes < Workroom.LARGE_BYTES
+        ? takeSeveral(held, t, reply)
+        : inRoom(reply, bytes, () -> takeSeveral(held, t, reply));
+  }
+
+  private List<Held> takeSeveral(Map<Key, Held> held, long t, Reply reply) {
     List<Held> histories = new ArrayList<>();
     countIfRepeat(held.get(reply.found().getFirst().key()), reply.found().getFirst());
     for (Found found : reply.found()) {

@@ -38,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,9 +46,6 @@ import org.jspecify.annotations.Nullable;
  * reading thread, so every future that it returns is complete. Thread-safe.
  */
 public final class RelayedDb implements Backend {
-  /** How long a read waits for another's first fetch of the same history. */
-  private static final Duration JOIN_PATIENCE = Duration.ofMillis(100);
-
   /** An estimate is used until the database has grown by a sixteenth, or for this long. */
   private static final long ESTIMATE_LIFE_NS = Duration.ofMinutes(1).toNanos();
 
@@ -73,7 +71,13 @@ public final class RelayedDb implements Backend {
   private final Fetcher fetcher;
   private final FifoCache<Scan, Estimate> estimates =
       new FifoCache<>(MOST_ESTIMATES, Estimate::weight, (unused, unused2) -> {});
+
+  /** The fetches that others may wait for. One that fails gives them nothing. */
   private final Map<Key, CompletableFuture<List<Held>>> underWay = new ConcurrentHashMap<>();
+
+  /** The same for batches, by their first keys. They are apart, so no claim waits for a list. */
+  private final Map<Key, CompletableFuture<List<Held>>> batchesUnderWay = new ConcurrentHashMap<>();
+
   private long cacheLimit;
 
   RelayedDb(Host host, Relays relays, Direct direct, long cacheBytes, ReadMemory readMemory) {
@@ -133,40 +137,49 @@ public final class RelayedDb implements Backend {
   }
 
   /**
-   * Starts to read one key, with at most one call. {@link Read} explains the times. Keep this
+   * Starts to read one key, with at most one call. {@link Read} explains the times. If the key is
+   * being fetched, it waits for that and looks again, so a crowd gets a history once. Keep this
    * method whole: see {@link dev.varve.peer.relayed}.
    *
    * @param byHolder whether the key is a unique value, for which its likely holder is wanted
    */
   public EntityRead start(Key given, boolean byHolder, long t, long micros, boolean judged) {
-    long e = byHolder ? holders.get(given.hash()) : Ids.NONE;
-    Key key = e == Ids.NONE ? given : Key.holding(e);
-    boolean holderWillDo = byHolder && e == Ids.NONE;
-    Held held = held(key, t);
-    boolean isDated = micros != Position.NEVER;
-    Fetched fetched = !isDated && held.coversT() >= t ? new Fetched(t, List.of(held)) : null;
-    // A crowd shares the first fetch of a history, which may be large.
-    CompletableFuture<List<Held>> own = new CompletableFuture<>();
-    CompletableFuture<List<Held>> other =
-        !isDated && held.coversT() < 0 ? underWay.putIfAbsent(key, own) : null;
-    if (other != null) {
-      host.awaitAtMost(JOIN_PATIENCE, other);
-      List<Held> shared = other.getNow(List.of());
-      Held first = shared.isEmpty() ? held : shared.getFirst();
-      if (first.coversT() >= t && (holderWillDo || first.key().equals(key))) {
-        fetched = new Fetched(t, shared);
+    List<Held> shared = List.of();
+    while (true) {
+      long e = byHolder ? holders.get(given.hash()) : Ids.NONE;
+      Key key = e == Ids.NONE ? given : Key.holding(e);
+      boolean holderWillDo = byHolder && e == Ids.NONE;
+      Held held = held(key, t);
+      for (int i = 0; i < shared.size(); i++) {
+        Held other = shared.get(i);
+        held = other.coversT() > held.coversT() && other.key().equals(key) ? other : held;
       }
-      held = first.key().equals(key) ? first : held;
-    }
-    if (fetched == null) {
+      CompletableFuture<List<Held>> own = held.coversT() < t ? new CompletableFuture<>() : null;
+      CompletableFuture<List<Held>> other = own == null ? null : underWay.putIfAbsent(key, own);
+      if (other != null) {
+        List<Held> brought = host.await(other);
+        shared = brought.isEmpty() ? shared : brought;
+        continue;
+      }
+      Fetched fetched = null;
       try {
-        fetched = fetcher.fetch(held, holderWillDo, t, micros, judged);
+        if (own != null || micros != Position.NEVER) {
+          fetched = fetcher.fetch(held, holderWillDo, t, micros, judged);
+        } else {
+          fetched = new Fetched(t, shared.isEmpty() ? List.of(held) : before(held, shared));
+        }
+        return new EntityRead(this, holderWillDo ? learnHolder(given, fetched) : e, fetched);
       } finally {
-        underWay.remove(key, own);
-        own.complete(fetched == null ? List.of() : fetched.histories());
+        if (own != null) {
+          underWay.remove(key);
+          own.complete(fetched == null ? List.of() : fetched.histories());
+        }
       }
     }
-    return new EntityRead(this, holderWillDo ? learnHolder(given, fetched) : e, fetched);
+  }
+
+  private static List<Held> before(Held first, List<Held> rest) {
+    return Stream.concat(Stream.of(first), rest.stream()).toList();
   }
 
   /** Fetches the history of a value whose likely holder did not hold it. */
@@ -248,13 +261,37 @@ public final class RelayedDb implements Backend {
     }
     // A reply is limited in size, so it may take several.
     while (!missing.isEmpty()) {
-      for (Held held : fetcher.fetchAhead(missing, t)) {
-        if (missing.remove(held.key()) != null && !taker.test(held.key(), held.history())) {
+      for (Held held : fetchOrJoin(missing, t)) {
+        if (held.coversT() < t) {
+          missing.computeIfPresent(held.key(), (unused, unused2) -> held);
+        } else if (missing.remove(held.key()) != null && !taker.test(held.key(), held.history())) {
           return Unit.done();
         }
       }
     }
     return Unit.done();
+  }
+
+  /** Another's batch may bring other keys, or none, and may stop short of t. */
+  private List<Held> fetchOrJoin(Map<Key, Held> missing, long t) {
+    Key first = missing.keySet().iterator().next();
+    Held meanwhile = held(first, t);
+    if (meanwhile.coversT() >= t) {
+      return List.of(meanwhile);
+    }
+    CompletableFuture<List<Held>> own = new CompletableFuture<>();
+    CompletableFuture<List<Held>> other = batchesUnderWay.putIfAbsent(first, own);
+    if (other != null) {
+      return host.await(other);
+    }
+    List<Held> brought = List.of();
+    try {
+      brought = fetcher.fetchAhead(missing, t);
+      return brought;
+    } finally {
+      batchesUnderWay.remove(first);
+      own.complete(brought);
+    }
   }
 
   /** A pull asks for its date and its entity together through {@link #start}. */

@@ -43,11 +43,6 @@ public final class Gate {
   private static final int LEAST_PLACES = 4;
   private static final int GUESS_SHARE = 8;
 
-  /** A history is fetched as datoms, which take several times its packed size. */
-  private static final int DECODED_PER_PACKED = 4;
-
-  private static final int HISTORIES_AVERAGED = 64;
-
   /** Fetches for requests of a few keys. */
   final Admission claims;
 
@@ -65,9 +60,6 @@ public final class Gate {
   private final FamilyLoader loader;
   private final QueueDelay queue;
   private final LongAdder refusals;
-
-  /** Of the histories fetched lately. An update that is lost in a race does no harm. */
-  private volatile long meanHistoryBytes;
 
   public Gate(Host host, RelayDb db, Follower follower, FamilyLoader loader) {
     this.loader = loader;
@@ -146,18 +138,9 @@ public final class Gate {
         });
   }
 
-  /** Fetches histories up to t, if there is room for ones of the size that has been usual. */
+  /** Fetches histories up to t, if there is room for small ones. A large one takes its own. */
   CompletableFuture<Map<Key, History>> load(
       Admission room, Timed<?> call, Collection<Key> keys, long t) {
-    long bytes = keys.size() * Math.max(FETCH_BYTES, DECODED_PER_PACKED * meanHistoryBytes);
-    return room.admit(call, bytes, () -> db.tiered.load(keys, t))
-        .thenApply(loaded -> {
-          long mean = meanHistoryBytes;
-          for (History history : loaded.values()) {
-            mean += (history.heapBytes() - mean) / HISTORIES_AVERAGED;
-          }
-          meanHistoryBytes = mean;
-          return loaded;
-        });
+    return room.admit(call, (long) keys.size() * FETCH_BYTES, () -> db.tiered.load(keys, t));
   }
 }

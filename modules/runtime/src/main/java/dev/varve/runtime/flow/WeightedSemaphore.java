@@ -41,6 +41,19 @@ public final class WeightedSemaphore {
     return waiter.turn();
   }
 
+  /**
+   * Raises what some work has taken, if there is room now. Work that has nothing yet does not pass
+   * those that wait.
+   */
+  public synchronized boolean tryGrow(long held, long wanted) {
+    boolean passes = held == 0 && !(waiters.isEmpty() && urgent.isEmpty());
+    if (passes || (taken > held && taken - held + wanted > capacity)) {
+      return false;
+    }
+    taken += wanted - held;
+    return true;
+  }
+
   public void leave(long size) {
     for (Waiter next = admit(size); next != null; ) {
       next = admit(next.turn().complete(Unit.UNIT) ? 0 : next.size());

@@ -9,10 +9,14 @@ import dev.varve.runtime.Dispatcher;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Line;
 import dev.varve.runtime.Rpc;
+import dev.varve.runtime.Unit;
+import dev.varve.runtime.Workroom;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -140,7 +144,7 @@ final class LinePool implements Line.Pool {
     }
   }
 
-  private final class Connection implements Line {
+  private final class Connection implements Line, TlsChannel.Room {
     private final TlsChannel channel;
     private ByteWriter scratch = new ByteWriter();
     private long calls;
@@ -150,6 +154,11 @@ final class LinePool implements Line.Pool {
     private boolean isSound;
 
     private volatile boolean isCut;
+
+    /** The room of a large reply, until that has been decoded. */
+    private Workroom.@Nullable Place place;
+
+    private volatile CompletableFuture<Unit> awaited = Unit.done();
 
     Connection(TlsChannel channel) {
       this.channel = channel;
@@ -164,7 +173,7 @@ final class LinePool implements Line.Pool {
       isSound = false;
       ByteReader reply;
       try {
-        reply = new ByteReader(channel.exchange(scratch));
+        reply = new ByteReader(channel.exchange(scratch, this));
       } catch (IOException e) {
         if (Thread.currentThread().isInterrupted()) {
           throw new VarveException(ErrorCode.TIMEOUT, "the wait was interrupted", e);
@@ -184,13 +193,31 @@ final class LinePool implements Line.Pool {
     }
 
     @Override
+    public void await(int bytes) throws IOException {
+      place = host.heap().workroom().place();
+      // Decoding copies it.
+      awaited = place.enter(2L * bytes);
+      if (!isCut) {
+        host.await(awaited);
+      }
+      if (isCut) {
+        throw new ClosedChannelException();
+      }
+    }
+
+    @Override
     public void cut() {
       isCut = true;
+      awaited.complete(Unit.UNIT);
       channel.hangUp();
     }
 
     @Override
     public void close() {
+      if (place != null) {
+        place.close();
+        place = null;
+      }
       giveBack(this);
     }
   }

@@ -63,7 +63,10 @@ final class Listener implements AutoCloseable {
             revoked,
             dispatcher,
             new Inbound.Refusals(host.metrics()),
-            new UnsentReplies(Runtime.getRuntime().maxMemory() / 4, System::nanoTime),
+            new UnsentReplies(
+                Runtime.getRuntime().maxMemory() / 4,
+                bytes -> host.heap().hold("replies to nodes", bytes),
+                System::nanoTime),
             briefLoops,
             Wire.sentBytes(host.metrics()),
             Wire.receivedBytes(host.metrics()));

@@ -6,6 +6,7 @@ import dev.varve.runtime.Address;
 import dev.varve.runtime.Credentials;
 import dev.varve.runtime.Line;
 import dev.varve.runtime.Network;
+import dev.varve.runtime.Workroom;
 import java.io.EOFException;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -89,6 +90,7 @@ final class TlsChannel implements AutoCloseable {
   private int length;
   private byte @Nullable [] arriving;
   private int arrived;
+  private Room room = unused -> {};
 
   // These are guarded by this, as are the session and the buffers for sending.
   private @Nullable TlsSession tls;
@@ -195,8 +197,14 @@ final class TlsChannel implements AutoCloseable {
     socket.configureBlocking(true);
   }
 
+  /** Blocks until there is heap for a large message. */
+  interface Room {
+    void await(int bytes) throws IOException;
+  }
+
   /** Sends a whole request, and blocks until the next message has come. */
-  byte[] exchange(ByteWriter request) throws IOException {
+  byte[] exchange(ByteWriter request, Room room) throws IOException {
+    this.room = room;
     requireNotRevoked();
     send(request, NO_BODY);
     while (hasUnsent) {
@@ -260,6 +268,9 @@ final class TlsChannel implements AutoCloseable {
         if (++arrived == Integer.BYTES) {
           if (length < 0 || length > Wire.MAX_FRAME) {
             throw new IOException("a message claims " + length + " bytes");
+          }
+          if (length >= Workroom.LARGE_BYTES) {
+            room.await(length);
           }
           arriving = new byte[length];
           arrived = 0;

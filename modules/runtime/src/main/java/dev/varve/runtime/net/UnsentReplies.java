@@ -5,6 +5,7 @@ import io.netty.channel.ChannelPromise;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,10 +44,14 @@ final class UnsentReplies {
   }
 
   private final long budgetBytes;
+  private final LongConsumer report;
   private final LongSupplier nowNs;
   private final List<Reply> waiting = new ArrayList<>();
+  private long heldBytes;
 
-  UnsentReplies(long budgetBytes, LongSupplier nowNs) {
+  /** Takes what hears how many bytes they hold. */
+  UnsentReplies(long budgetBytes, LongConsumer report, LongSupplier nowNs) {
+    this.report = report;
     this.budgetBytes = budgetBytes;
     this.nowNs = nowNs;
   }
@@ -68,15 +73,18 @@ final class UnsentReplies {
 
   /** Counts a reply, or returns those that leave no room for it. One alone always fits. */
   private synchronized List<Reply> add(Reply reply) {
-    if (!waiting.isEmpty()
-        && waiting.stream().mapToLong(other -> other.bytes).sum() + reply.bytes > budgetBytes) {
+    if (!waiting.isEmpty() && heldBytes + reply.bytes > budgetBytes) {
       return List.copyOf(waiting);
     }
     waiting.add(reply);
+    heldBytes += reply.bytes;
+    report.accept(heldBytes);
     return List.of();
   }
 
   private synchronized void remove(Reply reply) {
     waiting.remove(reply);
+    heldBytes -= reply.bytes;
+    report.accept(heldBytes);
   }
 }

@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 
 class UnsentRepliesTest {
   private final AtomicLong nowNs = new AtomicLong();
-  private final UnsentReplies unsent = new UnsentReplies(3L * LARGE_BYTES, nowNs::get);
+  private final UnsentReplies unsent =
+      new UnsentReplies(3L * LARGE_BYTES, unused -> {}, nowNs::get);
   private final Channel first = new EmbeddedChannel();
   private final Channel second = new EmbeddedChannel();
 

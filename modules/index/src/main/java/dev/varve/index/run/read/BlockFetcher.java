@@ -4,29 +4,20 @@ import dev.varve.index.run.cache.BlockCache;
 import dev.varve.index.run.cache.Residents;
 import dev.varve.index.run.cache.SegmentCache;
 import dev.varve.runtime.Host;
-import dev.varve.runtime.flow.WeightedSemaphore;
 import dev.varve.storage.Block;
 import dev.varve.storage.BlockRequest;
 import dev.varve.storage.SegmentId;
 import dev.varve.storage.SegmentReader;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** Storage and the cache in front of it, as the open runs of one reader share them. */
 public final class BlockFetcher {
-  /** A block is received, decompressed and put in rows. */
-  private static final int COPIES_OF_BLOCK = 3;
-
   public final Host host;
   public final SegmentReader reader;
   final BlockCache cache;
-
-  /** Bounds the {@link LargeBlocks} that all short reads are fetching. */
-  private final WeightedSemaphore largeBlocks =
-      new WeightedSemaphore(2 * LargeBlocks.TOGETHER_BYTES);
 
   /** Null for a reader that keeps no segments on a disk. */
   final @Nullable SegmentCache segments;
@@ -37,7 +28,6 @@ public final class BlockFetcher {
   private final LongAdder requests;
   private final LongAdder blocks;
   private final LongAdder bytes;
-  private long largeBytes;
 
   public BlockFetcher(Host host, SegmentReader reader, long cacheBytes) {
     this(host, reader, cacheBytes, 0, 0);
@@ -59,27 +49,6 @@ public final class BlockFetcher {
   /** Tells whether blocks of a segment are worth fetching on a guess. */
   boolean wantsMoreOf(SegmentId segment) {
     return cache.hasRoom() && (segments == null || !segments.holds(segment));
-  }
-
-  /** Does work that fetches and decodes so many bytes of large blocks, once there is room. */
-  <T> CompletableFuture<T> withLarge(long blockBytes, Callable<T> work) {
-    return largeBlocks
-        .enter(blockBytes)
-        .thenCompose(unused ->
-            host.spawn(() -> {
-              count(blockBytes);
-              try {
-                return work.call();
-              } finally {
-                count(-blockBytes);
-              }
-            }))
-        .whenComplete((unused, unused2) -> largeBlocks.leave(blockBytes));
-  }
-
-  private synchronized void count(long blockBytes) {
-    largeBytes += blockBytes;
-    host.heap().hold("large blocks", COPIES_OF_BLOCK * largeBytes);
   }
 
   CompletableFuture<List<BlockRequest.Reply>> read(

@@ -9,12 +9,13 @@ import dev.varve.index.run.format.PackedDatoms;
 import dev.varve.model.Ids;
 import dev.varve.model.Index;
 import dev.varve.model.Scan;
+import dev.varve.runtime.Host;
+import dev.varve.runtime.Workroom;
 import dev.varve.storage.SegmentReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -52,18 +53,15 @@ final class FamilyScan {
         most /= 2;
         continue;
       }
-      LongSupplier work =
-          () -> {
-            BlockStream.start(
-                streams, tally.share(BlockStream.LARGEST_READ_BYTES), SegmentReader.Priority.SCAN);
-            return drain(Cursor.merge(Order.EAVT, cursors), some);
-          };
-      BlockFetcher fetcher = runs.getFirst().fetcher;
-      long last =
-          tally.largeBytes() == 0
-              ? work.getAsLong()
-              : fetcher.host.await(fetcher.withLarge(tally.largeBytes(), work::getAsLong));
-      left.remove(0L, last + 1);
+      Host host = runs.getFirst().fetcher.host;
+      try (Workroom.Place place = host.heap().workroom().place()) {
+        if (tally.largeBytes() > 0) {
+          host.await(place.enter(LargeBlocks.COPIES * tally.largeBytes()));
+        }
+        BlockStream.start(
+            streams, tally.share(BlockStream.LARGEST_READ_BYTES), SegmentReader.Priority.SCAN);
+        left.remove(0L, drain(Cursor.merge(Order.EAVT, cursors), some) + 1);
+      }
     }
   }
 

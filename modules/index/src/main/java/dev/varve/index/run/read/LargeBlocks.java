@@ -22,6 +22,9 @@ public record LargeBlocks(long bytes, boolean isEach) {
   /** The most that the first replies to streams that start together are likely to take. */
   public static final long TOGETHER_BYTES = 16 << 20;
 
+  /** What is fetched is also decoded, and then packed. */
+  static final int COPIES = 3;
+
   private static final long USUAL_BLOCK_BYTES = 8 << 10;
   private static final long USUAL_SEGMENT_BYTES = 4 << 20;
   private static final long LEAST_BYTES = 128 << 10;

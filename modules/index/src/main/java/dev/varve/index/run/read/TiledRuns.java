@@ -23,6 +23,7 @@ import dev.varve.model.Search;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
+import dev.varve.runtime.Workroom;
 import dev.varve.storage.Block;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -65,12 +66,37 @@ final class TiledRuns implements Runs {
   private static final Scan DATES =
       new Scan(Index.AVET, BuiltIns.TX_INSTANT, 0, Long.MAX_VALUE, null, null);
 
-  /** Unwinds a fetch that has come to large blocks, for which it has no room. */
+  /** The room for a fetch that has shown itself to be large. */
+  private static final long LARGE_FETCH_BYTES = LargeBlocks.COPIES * LargeBlocks.shown().bytes();
+
+  /** Unwinds a fetch that needs more room than it has. */
   private static final class Uncounted extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    Uncounted() {
+    final long wantedBytes;
+
+    Uncounted(long wantedBytes) {
       super(null, null, false, false);
+      this.wantedBytes = Math.max(wantedBytes, LARGE_FETCH_BYTES);
+    }
+  }
+
+  /** Counts the rows of one fetch, which takes room as they grow. */
+  private static final class Drained {
+    private final Workroom.Place place;
+    private long bytes;
+
+    Drained(Workroom.Place place) {
+      this.place = place;
+    }
+
+    void add(int valueBytes) {
+      bytes += valueBytes + REQUEST_BYTES_PER_DATOM;
+      if (bytes >= Workroom.LARGE_BYTES
+          && LargeBlocks.COPIES * bytes > place.bytes()
+          && !place.tryGrowTo(2 * LargeBlocks.COPIES * bytes)) {
+        throw new Uncounted(2 * LargeBlocks.COPIES * bytes);
+      }
     }
   }
 
@@ -229,12 +255,23 @@ final class TiledRuns implements Runs {
 
   @Override
   public CompletableFuture<List<Fetched>> fetch(List<Read> reads, int maxDatoms) {
-    return fetch(reads, maxDatoms, false);
+    return fetch(reads, maxDatoms, 0);
   }
 
-  /** Takes whether an earlier try came to large blocks, which need not be among the first. */
-  private CompletableFuture<List<Fetched>> fetch(
-      List<Read> reads, int maxDatoms, boolean hasMetLarge) {
+  /** Takes the room that an earlier try found it to need, or 0. */
+  private CompletableFuture<List<Fetched>> fetch(List<Read> reads, int maxDatoms, long roomBytes) {
+    Workroom.Place place = host.heap().workroom().place();
+    return fetchIn(place, reads, maxDatoms, roomBytes)
+        .whenComplete((unused, unused2) -> place.close())
+        .exceptionallyCompose(failure ->
+            failure.getCause() instanceof Uncounted uncounted
+                ? fetch(reads, maxDatoms, uncounted.wantedBytes)
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<List<Fetched>> fetchIn(
+      Workroom.Place place, List<Read> reads, int maxDatoms, long roomBytes) {
+    Drained drained = new Drained(place);
     ReadPlan plan = plan();
     LargeBlocks.Tally tally = new LargeBlocks.Tally();
     Deque<Supplier<Fetched>> drains = new ArrayDeque<>();
@@ -245,7 +282,7 @@ final class TiledRuns implements Runs {
       int end = plan.streams().size();
       plan.streams().subList(first, end).forEach(tally::add);
       drains.add(() -> {
-        Fetched fetched = drain(cursor, maxDatoms);
+        Fetched fetched = drain(cursor, maxDatoms, drained);
         if (read.scan().index() == Index.EAVT
             && read.scan().firstE() != read.scan().lastE()
             && fetched.datoms().size() >= LARGE_FAMILY_DATOMS) {
@@ -261,61 +298,64 @@ final class TiledRuns implements Runs {
                 maxDatoms * REQUEST_BYTES_PER_DATOM,
                 BlockStream.FIRST_READ_BYTES,
                 BlockStream.LARGEST_READ_BYTES));
-    Supplier<List<Fetched>> work = () -> drainSome(drains);
-    long largeBytes = Math.max(hasMetLarge ? LargeBlocks.shown().bytes() : 0, tally.largeBytes());
-    if (largeBytes > 0) {
-      return runs.getFirst()
-          .fetcher
-          .withLarge(
-              largeBytes,
-              () -> {
-                plan.start(firstReadBytes);
-                return work.get();
-              });
+    Supplier<List<Fetched>> work =
+        () -> {
+          try {
+            return drainSome(drains, drained);
+          } finally {
+            drains.clear();
+            plan.streams().forEach(BlockStream::drop);
+          }
+        };
+    long wantedBytes = Math.max(roomBytes, LargeBlocks.COPIES * tally.largeBytes());
+    if (wantedBytes > 0) {
+      return inTurn(place, wantedBytes, () -> plan.start(firstReadBytes), work);
     }
     for (BlockStream stream : plan.streams()) {
       stream.room =
           unused -> {
-            throw new Uncounted();
+            throw new Uncounted(0);
           };
     }
-    Supplier<List<Fetched>> counted =
-        () -> {
-          try {
-            return work.get();
-          } catch (Uncounted ignored) {
-            // Only a task that may block reads past its first replies.
-            drains.clear();
-            plan.streams().forEach(BlockStream::drop);
-            return host.await(fetch(reads, maxDatoms, true));
-          }
-        };
     CompletableFuture<?> answered = plan.start(firstReadBytes);
     return plan.fetchesLater()
-        ? host.spawn(counted::get)
-        : finish(answered, plan.streams(), counted, () -> fetch(reads, maxDatoms, true));
+        ? host.spawn(work::get)
+        : finish(
+            answered, plan.streams(), work, () -> CompletableFuture.failedFuture(new Uncounted(0)));
+  }
+
+  /** Sends the first requests and does the work, once there is so much room. */
+  private <T> CompletableFuture<T> inTurn(
+      Workroom.Place place, long bytes, Runnable start, Supplier<T> work) {
+    return place
+        .enter(bytes)
+        .thenCompose(unused ->
+            host.spawn(() -> {
+              start.run();
+              return work.get();
+            }));
   }
 
   /** Lets go of each cursor once it has been read, since it holds a decoded block. */
-  private static List<Fetched> drainSome(Deque<Supplier<Fetched>> drains) {
+  private static List<Fetched> drainSome(Deque<Supplier<Fetched>> drains, Drained drained) {
     List<Fetched> results = new ArrayList<>(drains.size());
-    for (long bytes = 0; bytes < BATCH_BYTES && !drains.isEmpty(); ) {
+    while (drained.bytes < BATCH_BYTES && !drains.isEmpty()) {
       results.add(drains.remove().get());
-      if (results.getLast().datoms() instanceof PackedDatoms datoms && !datoms.isEmpty()) {
-        bytes += datoms.valueBytes(0, datoms.size()) + datoms.size() * REQUEST_BYTES_PER_DATOM;
-      }
     }
     return results;
   }
 
-  private static Fetched drain(Cursor cursor, int maxDatoms) {
+  private static Fetched drain(Cursor cursor, int maxDatoms, Drained drained) {
+    long bytesBefore = drained.bytes;
     DatomRows rows = new DatomRows(8, 128);
     long bytesLeft = mostValueBytes(maxDatoms);
     while (cursor.next()) {
       bytesLeft -= cursor.rows.length[cursor.at];
       if (rows.size >= maxDatoms || bytesLeft < 0) {
+        drained.bytes = bytesBefore;
         return new Fetched(List.of(), false);
       }
+      drained.add(cursor.rows.length[cursor.at]);
       rows.add(cursor.rows, cursor.at);
     }
     return new Fetched(new PackedDatoms(rows), true);
@@ -424,14 +464,10 @@ final class TiledRuns implements Runs {
     LargeBlocks.Tally tally = new LargeBlocks.Tally();
     seeks.forEach(tally::add);
     if (tally.largeBytes() > 0) {
-      return runs.getFirst()
-          .fetcher
-          .withLarge(
-              tally.largeBytes(),
-              () -> {
-                BlockStream.start(seeks, BlockStream.FIRST_READ_BYTES);
-                return work.get();
-              });
+      Workroom.Place place = host.heap().workroom().place();
+      Runnable start = () -> BlockStream.start(seeks, BlockStream.FIRST_READ_BYTES);
+      return inTurn(place, LargeBlocks.COPIES * tally.largeBytes(), start, work)
+          .whenComplete((unused, unused2) -> place.close());
     }
     return finish(
         BlockStream.start(seeks, BlockStream.FIRST_READ_BYTES),

@@ -1,0 +1,99 @@
+package dev.varve.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.varve.api.Database;
+import dev.varve.api.Query;
+import dev.varve.model.Keyword;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Readers who want one claim at the same moment get it once, however long that takes. */
+class CrowdTest {
+  private static final int READERS = 200;
+  private static final int NOTES = 100;
+  private static final String PATTERN = "[:claim/reserve]";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id", "number", "id as of a date", "number as of a date", "batch"})
+  void aCrowdSharesOneFetch(String way) {
+    Stage.play(
+        1,
+        () -> Setup.plain(1),
+        stage -> {
+          stage.trial.write("p3", List.of(largeClaim()));
+          stage.trial.write("p3", Claims.setReserve(0, 1));
+          Database other = stage.rig.client("p3").peer().db();
+          List<Object> ids =
+              stage.world.await(
+                  stage
+                      .rig
+                      .host("p3")
+                      .spawn(() ->
+                          IntStream.of(900, 1).mapToObj(number -> idOf(other, number)).toList()));
+          Instant date = stage.world.await(stage.rig.host("p3").spawn(() -> instantOf(other)));
+          stage.trial.write("p3", Claims.setReserve(0, 2));
+          stage.world.runFor(Duration.ofSeconds(1));
+          Database db = stage.restart("p1").peer().db().within(Duration.ofSeconds(20));
+          stage.network.limit("p1", 100_000);
+
+          Object entity = way.startsWith("id") ? ids.getFirst() : Claims.claim(900);
+          long startNs = stage.rig.host("p1").nowNs();
+          List<CompletableFuture<Map<Keyword, Object>>> reads =
+              IntStream.range(0, READERS)
+                  .mapToObj(_ ->
+                      stage
+                          .rig
+                          .host("p1")
+                          .spawn(() ->
+                              Objects.requireNonNull(
+                                  way.equals("batch")
+                                      ? db.pullMany(PATTERN, ids).getFirst()
+                                      : (way.endsWith("date") ? db.asOf(date) : db)
+                                          .pull(PATTERN, entity))))
+                  .toList();
+          reads.forEach(read -> assertThat(stage.world.await(read).values()).containsExactly(7L));
+          assertThat(Duration.ofNanos(stage.rig.host("p1").nowNs() - startNs))
+              .as("the time of a few copies on this link")
+              .isLessThan(Duration.ofSeconds(3));
+          stage.network.limit("p1", Integer.MAX_VALUE);
+        });
+  }
+
+  private static Instant instantOf(Database db) {
+    return (Instant)
+        db.query(Query.of("[:find (max ?at) . :where [_ :db/txInstant ?at]]")).iterator().next();
+  }
+
+  private static Object idOf(Database db, int number) {
+    return Objects.requireNonNull(db.pull("[:db/id]", Claims.claim(number)))
+        .values()
+        .iterator()
+        .next();
+  }
+
+  private static Map<String, Object> largeClaim() {
+    Random random = new Random(1);
+    List<Map<String, Object>> notes =
+        LongStream.range(0, NOTES)
+            .mapToObj(i -> {
+              byte[] noise = new byte[450];
+              random.nextBytes(noise);
+              return Map.<String, Object>of(
+                  "db/id", "note" + i, "note/body", Base64.getEncoder().encodeToString(noise));
+            })
+            .toList();
+    return Map.of(
+        "db/id", "claim", "claim/number", "C-900", "claim/reserve", 7L, "claim/notes", notes);
+  }
+}
