@@ -15,6 +15,8 @@ A `sync` at each fetch would have been simpler, but no name could then be read d
 
 A cancellation ends the request that it names. A stored one that names no standing request ends them all, as it did in 0.7.0, and a new one of that kind is refused. One that leaves another request standing is [marked](bugs/S120-repeated-cancel.md).
 
+A call that finds its step taken already leaves a signed [repeat](bugs/L80-repeated-step-left-no-trace.md), which outranks a failed call that only a backup knows of.
+
 ## The grace
 
 | Option | Why not |
@@ -36,7 +38,9 @@ A missing row may be a new subject or a lost key, and a missing hash may be nobo
 | Read the log since the last sweep at each `find` | A day's transactions |
 | **Notice a possible restore, and read the values since the last mark** | |
 
-Every restore restarts the server or makes the tables anew, so the store notes its start time and its table's file. A restart looks the same, and costs a read of the values of about 1,000 transactions.
+That missed [a value that is saved late](bugs/W375-value-saved-after-a-restore.md). So the mark now moves only by reading, and every call allows for the values after it.
+
+Every restore restarts the server or makes the tables anew, so the store notes its start time and its table's file. A restart looks the same, and costs a `sync`.
 A store of 0.7.0 has no mark, so all values are read once.
 
 A value whose key is lost has no known text. Leaving it out of `find` would take a loss for an erasure, so `find` fails while the basis has such a value of the same padded length.
@@ -47,9 +51,8 @@ That stops most searches of the attribute until those values are replaced or the
 A crash in a rewrite leaves a copy that no table owns. Copying into a committed table and swapping it in would leave none, but a dump whose snapshot is older than the swap would find that table empty: a loss in place of a leak.
 So the rewrite stays, and a sweep lists the files. It switches the log past every file that it has listed, recycled ones too, and waits until they are gone.
 
-Listing needs three grants that the manual of 0.7.0 did not ask for. Demanding them would stop every daily sweep at the upgrade. Without them a sweep succeeds only if it has no cause to doubt:
-no rewrite was cut short, no sweep met `wal_recycle = on`, and `summarize_wal` is off. Otherwise it fails, and prints the grant.
-The rewrite is now `CLUSTER` in a block that counts the doubt and clears it in the rewrite's own commit, so killing the client leaves none. Unlike `VACUUM FULL`, it fails for a role that does not own the table.
+Listing needs three grants that the manual of 0.7.0 did not ask for. At first a sweep without them succeeded if it had no cause to doubt, which [was wrong](bugs/S122-sweep-without-grants.md). It now does its work, and then fails and prints the grant.
+The rewrite is `CLUSTER`. Unlike `VACUUM FULL`, it fails for a role that does not own the table.
 
 ## Calls
 
@@ -72,7 +75,7 @@ The first sweep of a store of 0.7.0 with 4,500 values took 3.1 s, and the next 0
 ## What is left
 
 - If both stores are restored to before an erasure, nothing knows of it.
-- A value that is sealed before a restore and saved after the first call that follows it is missed until the next sweep. So is a restore that only deletes and copies rows on a running server.
-- Without the grants, a sweep does not see log that an archive or a slot keeps, a copy that a crash left under 0.7.0, or files that were recycled between two sweeps.
+- A subject whose key a restore has lost can get a second key while none of its values is saved. Nothing then knows of the first.
+- A step that failed, and was neither run again nor undone, takes effect if a backup that has it is restored.
 - A sweep cannot see a standby's files, the archive, or a text log that was written under other settings.
 - `find` gives an entity that holds a copy of another subject's value. That is the manual's answer: an entity may hold anybody's value, and only the application knows whose an entity is.

@@ -1,6 +1,4 @@
-# W375: a value that is sealed before a restore and saved after it is missed
-
-**It is open.**
+# W375: a value that was sealed before a restore and saved after it was missed
 
 ## Found by
 
@@ -12,13 +10,21 @@ Until the next sweep, `find` missed such a value, and sealing for a subject whos
 
 ## Cause
 
-The key store is compared with Varve once after a restore, and then only by sweeps.
+The key store was compared with Varve once after a restore. From then on, sealing moved the mark without reading anything.
 
 ## Fix
 
-None was built, for lack of time. Each `find` and each new subject could read the values since the last comparison, but every process would then read all that any process seals.
-That would still give a second key while the first value is unsaved. What lasted beyond the sweep is fixed as [W374](W374-value-under-a-second-key.md).
+The mark moves only by reading. Each process keeps a list of the values after it, and extends that from the newest facts.
+`find` fetches the keys of those that could be its text. A subject that has one gets no new key. A call that finds the list long compares it with the store, and moves the mark for every process.
+
+To compare at every call would add three transactions to each `find` and each new subject, one thread at a time.
+
+While no value of a subject is saved, nothing knows that it had a key, and it can still get a second. The first is lost either way, and [`find` then fails](W374-value-under-a-second-key.md) beside its value.
+
+## Cost
+
+Each sealed value is read and opened once more, in batches of about 1,000, by a process that seals or searches. Such a process also reads the new values of every `bytes` attribute. A sweep no longer reads a day's values.
 
 ## Tests
 
-`SealFaultsTest.aValueThatWasSealedBeforeARestoreAndSavedAfterItIsFoundAtOnce`, which is expected to fail.
+`SealModelTest` now saves values late. In `SealFaultsTest`, `aValueThatWasSealedBeforeARestoreAndSavedAfterItIsFoundAtOnce` and `aLateValueIsFoundAmongMoreThanASearchLeavesUncompared`.

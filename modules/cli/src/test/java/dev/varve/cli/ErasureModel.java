@@ -20,8 +20,16 @@ final class ErasureModel {
   static final String ERASED = "[erased]";
   static final String UNAVAILABLE = "[unavailable]";
 
-  /** A step, or with no subject a grace, whose reference is "long" or "none". */
-  record Event(int order, UUID subject, String action, String reference) {}
+  /**
+   * A step, or with no subject a grace, whose reference is "long" or "none". A repeat is a call
+   * that succeeded and changed nothing. No earlier call may undo it, and an auditor does not see
+   * it.
+   */
+  record Event(int order, UUID subject, String action, String reference, boolean isRepeat) {
+    Event(int order, UUID subject, String action, String reference) {
+      this(order, subject, action, reference, false);
+    }
+  }
 
   record Slot(UUID subject, String attribute) {}
 
@@ -53,15 +61,14 @@ final class ErasureModel {
         || varve.values.keySet().stream().anyMatch(slot -> slot.subject.equals(subject));
   }
 
-  String save(Slot slot, String text) {
-    if (isErased(slot.subject)) {
+  String seal(UUID subject) {
+    if (isErased(subject)) {
       return ErrorCode.FORBIDDEN.name();
     }
-    if (knows(slot.subject) && !store.keys.contains(slot.subject)) {
+    if (knows(subject) && !store.keys.contains(subject)) {
       return ErrorCode.UNAVAILABLE.name();
     }
-    store.keys.add(slot.subject);
-    varve.values.put(slot, text);
+    store.keys.add(subject);
     return OK;
   }
 
@@ -89,6 +96,15 @@ final class ErasureModel {
     if (action.equals("ERASE") && graces().anyMatch(grace -> !varve.events.contains(grace))) {
       share(event -> event.subject == null);
     }
+    String outcome = stepInKeyStore(action, subject, reference);
+    if (outcome.equals(OK)) {
+      share(event -> subject.equals(event.subject));
+    }
+    return outcome;
+  }
+
+  /** Takes a step as a call does that fails before Varve has heard of it. */
+  String stepInKeyStore(String action, UUID subject, String reference) {
     boolean ends = action.equals("LIFT") || action.equals("CANCEL");
     String began = action.equals("HOLD") || action.equals("LIFT") ? "HOLD" : "ERASE";
     boolean isForbidden =
@@ -106,10 +122,9 @@ final class ErasureModel {
             .noneMatch(event -> event.action.equals(began) && event.reference.equals(reference))) {
       return ErrorCode.INVALID.name();
     }
-    if (standing(subject, began).containsKey(reference) == ends) {
-      store.events.add(new Event(order++, subject, action, reference));
-    }
-    share(event -> subject.equals(event.subject));
+    boolean isRepeat = standing(subject, began).containsKey(reference) != ends;
+    store.events.add(new Event(order++, subject, action, reference, isRepeat));
+    store.events.addAll(of(subject));
     return OK;
   }
 
@@ -117,6 +132,7 @@ final class ErasureModel {
     for (UUID subject : all().map(Event::subject).distinct().toList()) {
       if (subject != null
           && !isDestroyed(subject)
+          && standing(subject, "HOLD").isEmpty()
           && standing(subject, "ERASE").values().stream().anyMatch(this::isOver)) {
         store.events.add(new Event(order++, subject, "DESTROY", "sweep"));
       }
@@ -147,7 +163,7 @@ final class ErasureModel {
     Map<String, Integer> standing = new HashMap<>();
     for (Event event : of(subject)) {
       if (event.action.equals(began)) {
-        standing.put(event.reference, event.order);
+        standing.merge(event.reference, event.order, (first, at) -> event.isRepeat ? first : at);
       } else if (event.action.equals(began.equals("HOLD") ? "LIFT" : "CANCEL")) {
         standing.remove(event.reference);
       }

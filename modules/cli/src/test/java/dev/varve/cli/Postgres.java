@@ -170,7 +170,8 @@ final class Postgres implements AutoCloseable {
     killStandby();
     run("sh", "-c", "rm -rf data && mv standby data && : > data/postgresql.auto.conf");
     start();
-    admin("SELECT pg_promote()");
+    // A query that waits for this may be cancelled by the log that is still to be replayed.
+    run(PROGRAMS + "pg_ctl", "-D", "data", "promote");
   }
 
   /** Looks in each file of the primary. */

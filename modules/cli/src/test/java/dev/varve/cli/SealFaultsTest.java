@@ -21,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -35,7 +36,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /** What the manual promises while the key store's server, or the peer, is in trouble. */
@@ -151,15 +151,7 @@ class SealFaultsTest {
   @Test
   void aKeyLeavesLogFilesThatWereRecycled() throws Exception {
     UUID ann = add("Ann");
-    for (int i = 0; i < 6; i++) {
-      seal.seal(ann, "party/name", "Ann");
-      postgres.admin("SELECT pg_switch_wal()");
-    }
-    byte[] key = postgres.keyOf(ann);
-    postgres.set("wal_recycle", "on");
-    postgres.admin("CHECKPOINT");
-    fails(INVALID, "wal_recycle = off", () -> add("Bo"));
-    postgres.set("wal_recycle", "off");
+    byte[] key = recycleLogWithKeyOf(ann);
     erasures.erase(ann, "R-1", "u");
     assertThat(erasures.sweep()).isEqualTo(1);
     assertThat(postgres.filesWith(key)).isEmpty();
@@ -186,17 +178,27 @@ class SealFaultsTest {
   }
 
   @Test
-  void aRoleThatMayNotListFilesStillSweeps() throws Exception {
+  void aRoleThatMayNotListFilesDestroysKeysAndThenAsksForTheGrants() throws Exception {
     postgres.admin("REVOKE EXECUTE ON FUNCTION " + Postgres.LISTERS + " FROM varve");
     UUID ann = add("Ann");
     byte[] key = postgres.keyOf(ann);
+    assertThat(erasures.sweep()).isZero();
     erasures.erase(ann, "R-1", "u");
-    assertThat(erasures.sweep()).isEqualTo(1);
-    assertThat(postgres.filesWith(key)).isEmpty();
-    postgres.set("wal_recycle", "on");
-    fails(INVALID, "wal_recycle = off", erasures::sweep);
-    postgres.set("wal_recycle", "off");
     fails(UNAVAILABLE, "GRANT EXECUTE", erasures::sweep);
+    assertThat(postgres.filesWith(key)).isEmpty();
+    assertThat(SealTest.actions(varve, ann)).containsExactly("ERASE", "DESTROY");
+    postgres.admin(refusal().replaceAll(".*(GRANT)", "$1"));
+    assertThat(erasures.sweep()).isEqualTo(1);
+  }
+
+  @Test
+  void noSweepWithoutTheGrantsSucceedsBesideFilesThatWereRecycled() throws Exception {
+    postgres.admin("REVOKE EXECUTE ON FUNCTION " + Postgres.LISTERS + " FROM varve");
+    UUID ann = add("Ann");
+    byte[] key = recycleLogWithKeyOf(ann);
+    erasures.erase(ann, "R-1", "u");
+    fails(UNAVAILABLE, "GRANT EXECUTE", erasures::sweep);
+    assertThat(postgres.filesWith(key)).isNotEmpty();
   }
 
   @Test
@@ -277,6 +279,8 @@ class SealFaultsTest {
     UUID ann = add("Ann");
     add("Ann");
     add("Bo");
+    // A value that the store has yet to be compared with could be any text of its length.
+    erasures.sweep();
     postgres.admin(
         "UPDATE varve_seal.keys SET wrapped = set_bit(wrapped, 400, 1 - get_bit(wrapped, 400)) WHERE subject = '%s'"
             .formatted(ann));
@@ -312,9 +316,6 @@ class SealFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "W375: only a sweep reads a value that is saved after the store was found whole",
-      withExceptions = AssertionError.class)
   void aValueThatWasSealedBeforeARestoreAndSavedAfterItIsFoundAtOnce() throws Exception {
     UUID ann = add("Ann");
     postgres.backUp();
@@ -326,9 +327,60 @@ class SealFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "S122: a role that may not list files does not see the log that a slot keeps",
-      withExceptions = AssertionError.class)
+  void aLateValueIsFoundAmongMoreThanASearchLeavesUncompared() throws Exception {
+    UUID ann = add("Ann");
+    UUID lost = UUID.randomUUID();
+    postgres.backUp();
+    Bytes anna = seal.seal(ann, "party/name", "Anna");
+    Bytes street = seal.seal(lost, "party/address", "Elm Street");
+    postgres.restore();
+    erasures.sweep();
+    varve.transact(List.of(Map.of("party/address", street)));
+    fails(UNAVAILABLE, "lost the key of " + lost, () -> seal.seal(lost, "party/name", "Bo"));
+    for (int copies : List.of(1, 200, 2_500)) {
+      int before = seal.find(varve.db(), "party/name", "Anna").size();
+      varve.transact(Collections.nCopies(copies, Map.of("party/name", anna)));
+      assertThat(seal.find(varve.db(), "party/name", "Anna")).hasSize(before + copies);
+    }
+  }
+
+  @Test
+  void stepsGoOnIfTheirAttributesWereRenamedBeforeTheUpgrade(@TempDir Path dir) throws Exception {
+    postgres.admin("DROP SCHEMA varve_seal CASCADE");
+    try (Connection earlier = Embedded.open(dir)) {
+      earlier.transact(SealedStores.SCHEMA);
+      earlier.transact("[{:db/ident :seal/user :db/valueType \"string\" :db/cardinality \"one\"}]");
+      earlier.transact(List.of(Map.of("db/id", ":seal/user", "db/ident", "step/user")));
+      Seal upgraded = new Seal(earlier, keys, MASTER);
+      upgraded.erasures().init(Duration.ZERO);
+      UUID ann = UUID.randomUUID();
+      earlier.transact(SealedStores.party(upgraded, ann, "Ann"));
+      upgraded.erasures().erase(ann, "R-1", "u");
+      upgraded.erasures().erase(ann, "R-1", "u");
+      assertThat(upgraded.erasures().sweep()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aStepThatVarveRefusesStopsNoOtherErasure() throws Exception {
+    UUID held = add("Ann");
+    erasures.hold(held, "M-1", "u");
+    varve.transact(List.of(List.of("db/retractEntity", anyStep())));
+    varve.transact(List.of(List.of("db/enableConstraints")));
+    varve.transact(
+        List.of(Map.of("db/id", ":seal/reference", "db.attr/oneOf", List.of("R-1", "sweep"))));
+    UUID bo = add("Bo");
+    byte[] key = postgres.keyOf(bo);
+    erasures.erase(bo, "R-1", "u");
+    fails(UNAVAILABLE, "went on without " + held, erasures::sweep);
+    assertThat(postgres.filesWith(key)).isEmpty();
+  }
+
+  private Object anyStep() {
+    return varve.db().query("[:find ?step . :where [?step :seal/subject]]");
+  }
+
+  @Test
   void noSweepWithoutTheGrantsSucceedsWhileTheServerKeepsItsLog() throws Exception {
     postgres.admin("REVOKE EXECUTE ON FUNCTION " + Postgres.LISTERS + " FROM varve");
     postgres.admin("SELECT pg_create_physical_replication_slot('behind', true)::text");
@@ -424,6 +476,18 @@ class SealFaultsTest {
         INVALID,
         "64 bytes",
         () -> new Seal(varve, keys, new byte[32]).erasures().init(Duration.ZERO));
+  }
+
+  private byte[] recycleLogWithKeyOf(UUID person) throws Exception {
+    for (int i = 0; i < 6; i++) {
+      seal.seal(person, "party/name", "Ann");
+      postgres.admin("SELECT pg_switch_wal()");
+    }
+    postgres.set("wal_recycle", "on");
+    postgres.admin("CHECKPOINT");
+    fails(INVALID, "wal_recycle = off", () -> add("Bo"));
+    postgres.set("wal_recycle", "off");
+    return postgres.keyOf(person);
   }
 
   private String refusal() {

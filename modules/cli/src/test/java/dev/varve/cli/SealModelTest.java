@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.cli.ErasureModel.Slot;
+import dev.varve.model.Bytes;
 import dev.varve.model.Keyword;
 import dev.varve.model.VarveException;
 import dev.varve.node.Embedded;
@@ -16,8 +17,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,8 +28,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Holds random values, steps, edits, crashes, failovers and restores of either store to {@link
- * ErasureModel}. Each call is made by an application that has just started.
+ * Holds random values, late saves, steps, failed steps, edits, crashes, failovers and restores of
+ * either store to {@link ErasureModel}. Each call is made by an application that has just started,
+ * or by one that has run since Varve last did.
  */
 class SealModelTest {
   private static final int MOVES = 250;
@@ -34,7 +38,14 @@ class SealModelTest {
   private static final List<String> TEXTS = List.of("Ann", "Bo", "Cy", "Di");
   private static final List<String> ACTIONS =
       List.of("HOLD", "LIFT", "LIFT", "ERASE", "ERASE", "CANCEL", "CANCEL", "CANCEL");
+  private static final Map<String, String> OPPOSITES =
+      Map.of("HOLD", "LIFT", "LIFT", "HOLD", "ERASE", "CANCEL", "CANCEL", "ERASE");
 
+  private record Call(String action, UUID person, String reference) {}
+
+  private record Unsaved(Slot slot, String text, Bytes sealed) {}
+
+  private final List<Unsaved> unsaved = new ArrayList<>();
   private final ErasureModel model = new ErasureModel();
   private final List<UUID> people = new ArrayList<>();
   private final Map<UUID, byte[]> keys = new HashMap<>();
@@ -42,6 +53,7 @@ class SealModelTest {
   private Random random;
   private Postgres postgres;
   private Connection varve;
+  private Seal lasting;
   private UUID identity;
   private ErasureModel.KeyStore storeBackup;
   private ErasureModel.Varve varveBackup;
@@ -66,6 +78,7 @@ class SealModelTest {
     try (Postgres started = new Postgres()) {
       postgres = started;
       postgres.addStandby();
+      lasting = started();
       varve.transact(SealedStores.SCHEMA);
       init();
       save(newPerson());
@@ -92,10 +105,16 @@ class SealModelTest {
     int draw = random.nextInt(100);
     if (draw < 8 || people.isEmpty()) {
       save(newPerson());
-    } else if (draw < 24) {
+    } else if (draw < 19) {
       save(somebody());
+    } else if (draw < 22) {
+      sealForLater();
+    } else if (draw < 26) {
+      saveLate();
+    } else if (draw < 28) {
+      failStep();
     } else if (draw < 68) {
-      step();
+      step(anyCall());
     } else if (draw < 73) {
       init();
     } else if (draw < 79) {
@@ -117,9 +136,7 @@ class SealModelTest {
       // Recovery may delete log that the standby has yet to get.
       postgres.addStandby();
     } else if (draw < 99) {
-      moves.add("fail over");
-      postgres.failOver();
-      postgres.addStandby();
+      failOver();
     } else {
       restoreVarve();
       restoreKeys();
@@ -127,39 +144,111 @@ class SealModelTest {
   }
 
   private void save(UUID person) throws Exception {
+    seal(person).ifPresent(this::save);
+  }
+
+  private Optional<Unsaved> seal(UUID person) throws Exception {
     Slot slot = new Slot(person, any(ATTRIBUTES));
     String text = any(TEXTS);
-    moves.add("save " + slot + " " + text);
-    Runnable save =
-        () ->
-            varve.transact(
-                List.of(
-                    Map.of(
-                        "party/person",
-                        person,
-                        slot.attribute(),
-                        seal().seal(person, slot.attribute(), text))));
-    String expected = model.save(slot, text);
-    assertThat(outcome(save)).isEqualTo(expected);
-    if (expected.equals(ErasureModel.OK)) {
+    moves.add("seal " + slot + " " + text);
+    List<Bytes> sealed = new ArrayList<>();
+    assertThat(outcome(() -> sealed.add(seal().seal(person, slot.attribute(), text))))
+        .isEqualTo(model.seal(person));
+    if (!sealed.isEmpty()) {
       keys.put(person, postgres.keyOf(person));
+    }
+    return sealed.stream().findAny().map(bytes -> new Unsaved(slot, text, bytes));
+  }
+
+  private void save(Unsaved it) {
+    moves.add("save " + it.slot + " " + it.text);
+    UUID person = it.slot.subject();
+    varve.transact(List.of(Map.of("party/person", person, it.slot.attribute(), it.sealed)));
+    model.varve.values().put(it.slot, it.text);
+    if (!people.contains(person)) {
+      people.add(person);
     }
   }
 
-  private void step() {
-    UUID person = somebody();
-    String action = any(ACTIONS);
-    String reference = any(List.of("one", "two"));
-    moves.add(action + " " + person + " " + reference);
+  private void sealForLater() throws Exception {
+    seal(random.nextInt(4) == 0 ? newPerson() : somebody()).ifPresent(unsaved::add);
+    if (random.nextBoolean()) {
+      restoreKeys();
+      read();
+    }
+  }
+
+  private void saveLate() throws Exception {
+    if (!unsaved.isEmpty()) {
+      Unsaved late = unsaved.removeFirst();
+      save(late);
+      if (random.nextBoolean()) {
+        seal(late.slot.subject());
+      }
+      read(late.slot.attribute(), late.text);
+    }
+  }
+
+  private Call anyCall() {
+    return new Call(any(ACTIONS), somebody(), any(List.of("one", "two")));
+  }
+
+  private void step(Call call) {
+    moves.add(call.toString());
+    assertThat(make(call)).isEqualTo(model.step(call.action, call.person, call.reference));
+  }
+
+  /** A step is undone on a primary whose standby is down, and only its backup outlives it. */
+  private void failStep() throws Exception {
+    Call kept = anyCall();
+    Call undoing = new Call(OPPOSITES.get(kept.action), kept.person, kept.reference);
+    init();
+    step(undoing);
+    step(kept);
+    moves.add("without a standby, " + undoing);
+    ErasureModel.KeyStore onStandby = model.store.copy();
+    postgres.killStandby();
+    CompletableFuture<String> outcome = CompletableFuture.supplyAsync(() -> make(undoing));
+    while (!outcome.isDone()) {
+      postgres.admin(
+          "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'");
+      Thread.sleep(10);
+    }
+    String expected = model.stepInKeyStore(undoing.action, undoing.person, undoing.reference);
+    assertThat(outcome.get())
+        .isEqualTo(expected.equals(ErasureModel.OK) ? "UNAVAILABLE" : expected);
+    copyKeys();
+    failOver();
+    model.store = onStandby;
+    if (random.nextInt(4) > 0) {
+      step(kept);
+    }
+    if (random.nextInt(4) == 0) {
+      restoreVarve();
+      sweep();
+    }
+    if (random.nextBoolean()) {
+      restoreKeys();
+      sweep();
+      read();
+    }
+  }
+
+  private String make(Call call) {
     Erasures erasures = seal().erasures();
-    Runnable step =
-        switch (action) {
-          case "HOLD" -> () -> erasures.hold(person, reference, "u");
-          case "LIFT" -> () -> erasures.lift(person, reference, "u");
-          case "ERASE" -> () -> erasures.erase(person, reference, "u");
-          default -> () -> erasures.cancel(person, reference, "u");
-        };
-    assertThat(outcome(step)).isEqualTo(model.step(action, person, reference));
+    return outcome(
+        switch (call.action) {
+          case "HOLD" -> () -> erasures.hold(call.person, call.reference, "u");
+          case "LIFT" -> () -> erasures.lift(call.person, call.reference, "u");
+          case "ERASE" -> () -> erasures.erase(call.person, call.reference, "u");
+          default -> () -> erasures.cancel(call.person, call.reference, "u");
+        });
+  }
+
+  private void failOver() throws Exception {
+    moves.add("fail over");
+    postgres.failOver();
+    postgres.addStandby();
   }
 
   private void init() {
@@ -175,7 +264,11 @@ class SealModelTest {
     model.sweep();
     for (UUID person : people) {
       assertThat(SealTest.actions(varve, person))
-          .containsExactlyElementsOf(model.of(person).stream().map(it -> it.action()).toList());
+          .containsExactlyElementsOf(
+              model.of(person).stream()
+                  .filter(it -> !it.isRepeat())
+                  .map(it -> it.action())
+                  .toList());
       if (model.store.keys().contains(person)) {
         assertThat(postgres.keyOf(person))
             .isEqualTo(model.isDestroyed(person) ? null : keys.get(person));
@@ -206,10 +299,15 @@ class SealModelTest {
   }
 
   private void read() {
+    read(any(ATTRIBUTES), any(TEXTS));
+  }
+
+  private void read(String attribute, String text) {
     Seal seal = seal();
     Database db = varve.db();
     Object all = db.query("[:find [?v ...] :where (or [_ :party/name ?v] [_ :party/address ?v])]");
-    var opener = seal.opener(db, all);
+    // One that has cached keys may be five minutes behind.
+    var opener = started().opener(db, all);
     for (Slot slot : model.varve.values().keySet()) {
       Object value =
           db.pull("[*]", List.of("party/person", slot.subject())).get(Keyword.of(slot.attribute()));
@@ -217,8 +315,6 @@ class SealModelTest {
           .as("%s", slot)
           .hasToString(model.open(slot));
     }
-    String attribute = any(ATTRIBUTES);
-    String text = any(TEXTS);
     List<UUID> expected = model.find(attribute, text);
     Supplier<List<UUID>> find =
         () ->
@@ -236,13 +332,19 @@ class SealModelTest {
   }
 
   private void backUpKeys() throws Exception {
+    copyKeys();
+    if (!isDump) {
+      postgres.addStandby();
+    }
+  }
+
+  private void copyKeys() throws Exception {
     isDump = random.nextBoolean();
     moves.add(isDump ? "dump the keys" : "copy the keys' files");
     if (isDump) {
       postgres.dump(dir.resolve("keys.dump"));
     } else {
       postgres.backUp();
-      postgres.addStandby();
     }
     storeBackup = model.store.copy();
   }
@@ -267,6 +369,7 @@ class SealModelTest {
     shell.name(identity);
     shell.ok("backup", "--to", backup.toString());
     varve = Embedded.open(home.resolve("db"), identity);
+    lasting = started();
     varveBackup = model.varve.copy();
   }
 
@@ -276,10 +379,15 @@ class SealModelTest {
     home = dir.resolve("restored-" + folders++);
     identity = Embedded.restore(backup, home.resolve("db")).id();
     varve = Embedded.open(home.resolve("db"), identity);
+    lasting = started();
     model.varve = varveBackup.copy();
   }
 
   private Seal seal() {
+    return random.nextBoolean() ? lasting : started();
+  }
+
+  private Seal started() {
     return new Seal(varve, postgres.pool(), SealFixtureTest.MASTER);
   }
 

@@ -14,6 +14,7 @@ import dev.varve.seal.StepFacts.Written;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -118,13 +119,14 @@ public final class Erasures {
   public int sweep() {
     StepFacts facts = StepFacts.newest(seal.varve);
     Graces graces = settleGraces(facts, store.upgraded(), null);
+    List<VarveException> refusals = new ArrayList<>();
     Iterator<UUID> inVarve = facts.subjects().iterator();
     while (inVarve.hasNext()) {
       Set<UUID> batch = new HashSet<>();
       while (inVarve.hasNext() && batch.size() < BATCH) {
         batch.add(inVarve.next());
       }
-      sweep(batch, graces);
+      sweep(batch, graces, refusals);
     }
     List<UUID> batch = List.of(new UUID(0, 0));
     do {
@@ -133,24 +135,38 @@ public final class Erasures {
           store.call(
               KeyStore.SLOW_MS,
               sql -> sql.rows(WITH_STEPS, row -> row.getObject(1, UUID.class), from));
-      sweep(batch, graces);
+      sweep(batch, graces, refusals);
     } while (batch.size() == BATCH);
-    int destroyed = store.call(KeyStore.SLOW_MS, Scrubber::scrub);
     seal.inventory.sweep();
+    int destroyed = store.call(KeyStore.SLOW_MS, Scrubber::scrub);
+    if (!refusals.isEmpty()) {
+      throw refusals.getFirst();
+    }
     return destroyed;
   }
 
-  private void sweep(Collection<UUID> subjects, Graces graces) {
+  /** A step that Varve refuses holds up nobody else's erasure. */
+  private void sweep(Collection<UUID> subjects, Graces graces, List<VarveException> refusals) {
     KeyStore.Rows rows = store.fetch(subjects);
     Written inVarve =
         new StepFacts(seal.varve.db()).steps(subjects).check(rows.settings().secret());
     for (UUID subject : subjects) {
       Row row = rows.of(subject);
       Steps steps = inVarve.with(row);
-      if (steps.isDue(graces, rows.settings().now())) {
-        settle(subject, new Request(Action.DESTROY, "sweep", "sweep"));
-      } else if (!steps.oldestFirst().equals(row.steps()) || !inVarve.lacks(steps).isEmpty()) {
-        settle(subject, null);
+      try {
+        if (steps.isDue(graces, rows.settings().now())) {
+          settle(subject, new Request(Action.DESTROY, "sweep", "sweep"));
+        } else if (!steps.oldestFirst().equals(row.steps()) || !inVarve.lacks(steps).isEmpty()) {
+          settle(subject, null);
+        }
+      } catch (VarveException e) {
+        if (!StepFacts.isRefusal(e.getCause() instanceof VarveException cause ? cause : e)) {
+          throw e;
+        }
+        if (refusals.isEmpty()) {
+          String message = "the sweep went on without " + subject + ": " + e.getMessage();
+          refusals.add(new VarveException(e.code(), message, e));
+        }
       }
     }
   }
@@ -176,15 +192,16 @@ public final class Erasures {
     try {
       steps =
           seal.inventory.whenWhole(
-              sql -> sql.transact(tx -> decide(tx, subject, inVarve, request)));
+              (sql, unknown) -> sql.transact(tx -> decide(tx, unknown, subject, inVarve, request)));
     } finally {
       seal.keys.forget(subject);
     }
-    inVarve.steps.lacks(steps).forEach(step -> write(StepFacts.request(secret, step)));
+    inVarve.steps.lacks(steps).forEach(step -> write(StepFacts.request(secret, step, steps)));
     return steps.standing();
   }
 
-  private Steps decide(Sql sql, UUID subject, InVarve inVarve, @Nullable Request request)
+  private Steps decide(
+      Sql sql, Inventory.Unknown unknown, UUID subject, InVarve inVarve, @Nullable Request request)
       throws SQLException {
     if (inVarve.steps.bySubject().containsKey(subject)) {
       sql.run("INSERT INTO varve_seal.keys (subject) VALUES (?) ON CONFLICT DO NOTHING", subject);
@@ -192,7 +209,7 @@ public final class Erasures {
     List<Row> locked = store.lock(sql, subject);
     Settings settings = store.settings(sql);
     if (locked.isEmpty()) {
-      Inventory.requireWhole(settings);
+      unknown.requireNew(settings, subject);
       throw VarveException.invalid("the key store has no subject " + subject);
     }
     Steps steps = inVarve.steps.with(locked.getFirst());
@@ -200,18 +217,18 @@ public final class Erasures {
       List<Step> earlier = steps.oldestFirst();
       Instant last = earlier.isEmpty() ? Instant.EPOCH : earlier.getLast().at();
       Step step = request.of(subject, KeyStore.after(last, settings.now()));
-      if (steps.needs(step, settings.graces().with(inVarve.graces), settings.now())) {
+      boolean isNeeded = steps.needs(step, settings.graces().with(inVarve.graces), settings.now());
+      if (isNeeded || request.action != Action.DESTROY) {
         if (inVarve.refusal != null) {
           throw VarveException.invalid(
               "the step was not taken, since Varve could not record it: " + inVarve.refusal);
         }
-        steps = steps.then(step);
+        steps = steps.then(isNeeded ? step : step.repeated());
       }
     }
     State state = steps.standing().state();
-    String[] texts = steps.oldestFirst().stream().map(Step::text).toArray(String[]::new);
     String update = "UPDATE varve_seal.keys SET state = ?, steps = ? WHERE subject = ?";
-    sql.run(update, state.name(), texts, subject);
+    sql.run(update, state.name(), steps.stored(), subject);
     if (state == State.DESTROYED) {
       sql.run("UPDATE varve_seal.keys SET wrapped = NULL WHERE subject = ?", subject);
       sql.run("DELETE FROM varve_seal.hashes WHERE subject = ?", subject);

@@ -7,14 +7,11 @@ import dev.varve.api.Basis;
 import dev.varve.api.Bookmark;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
-import dev.varve.api.Fact;
-import dev.varve.model.Attribute;
-import dev.varve.model.Bytes;
+import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
-import dev.varve.model.Index;
-import dev.varve.model.ValueType;
 import dev.varve.model.VarveException;
 import dev.varve.seal.KeyStore.Settings;
+import dev.varve.seal.SealedValues.Value;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -24,19 +21,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the key store whole: it has a row for the subject of every sealed value in Varve, and a
  * hash for every value. Only then does a missing row mean a new subject, and a missing hash that
  * nobody has a text. Thread-safe.
  *
- * <p>A store cannot tell a restore from a restart, so it notes in which {@linkplain
- * KeyStore#INCARNATION incarnation} it was whole, and up to which transaction. Sealing moves that
- * on, since a value is sealed before it is saved. In another incarnation, the values after that
- * transaction are read first. A sweep reads all since the last sweep, for any that was sealed
- * before a restore and saved after it.
+ * <p>A value may be saved long after it was sealed, and the store may have been restored between.
+ * So the store notes up to which transaction it has been compared with Varve, and each later value
+ * counts as one that it may lack. A call that finds many of those compares them first. In a new
+ * {@linkplain KeyStore#INCARNATION incarnation} it must also know that its peer has them all.
  *
  * <p>A subject whose key is lost gets a row without one. A value that does not open has no known
  * text, so it has a hash of its length, followed by its entity.
@@ -44,8 +40,13 @@ import org.jspecify.annotations.Nullable;
 final class Inventory {
   private static final int BATCH = 1_000;
 
-  /** So many transactions may have to be read again after a restart. */
-  private static final long ADVANCE_AFTER = 1_000;
+  /** A call compares first if more transactions than this have not been compared. */
+  private static final long MOST_TRANSACTIONS = 10_000;
+
+  /** Or more values, of which a search may have to fetch each one's key. */
+  private static final int MOST_VALUES = 1_000;
+
+  private static final int MOST_VALUES_OF_A_SEARCH = 100;
 
   private static final String ADD_LOST =
       "INSERT INTO varve_seal.keys (subject) SELECT unnest(?) ON CONFLICT (subject) DO NOTHING";
@@ -64,11 +65,50 @@ final class Inventory {
    * Who may have a text.
    *
    * @param exact those subjects that are known to have sealed it
-   * @param unread the entities with a value of its length that could not be opened
+   * @param unread the entities with a value of its length that has not been opened
    */
   record Holders(Set<UUID> subjects, Set<UUID> exact, List<Long> unread) {}
 
-  private record Value(UUID subject, long entity, Bytes sealed) {}
+  /** Work on the store that may be ended, and run again once the store has been compared. */
+  interface Attempt<T> {
+    T apply(Sql sql, Unknown unknown) throws SQLException;
+  }
+
+  /** What the store may lack, as one attempt sees it. */
+  final class Unknown {
+    private final boolean isFirst;
+
+    private Unknown(boolean isFirst) {
+      this.isFirst = isFirst;
+    }
+
+    /** Ends the attempt unless a subject that has no row has no value either. */
+    void requireNew(Settings settings, UUID subject) {
+      if (values(settings, MOST_VALUES).stream().anyMatch(it -> it.subject().equals(subject))) {
+        throw new NotWhole();
+      }
+    }
+
+    /** Ends the attempt if there is much to compare, so that no search is left with it all. */
+    void keepUp(Settings settings) {
+      if (isFirst && settings.isWhole()) {
+        var unused = values(settings, MOST_VALUES);
+      }
+    }
+
+    private List<SealedValues.Brief> values(Settings settings, int most) {
+      Database db = varve.db();
+      long from = compared(settings);
+      List<SealedValues.Brief> values =
+          !settings.isWhole() || (isFirst && db.t() - from > MOST_TRANSACTIONS)
+              ? null
+              : newest.after(from, db, isFirst ? most : Integer.MAX_VALUE);
+      if (values == null) {
+        throw new NotWhole();
+      }
+      return values;
+    }
+  }
 
   private static final class NotWhole extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -77,38 +117,37 @@ final class Inventory {
   private final Connection varve;
   private final KeyStore store;
   private final ReentrantLock reading = new ReentrantLock();
+  private final AtomicLong progress = new AtomicLong();
+  private final SealedValues newest = new SealedValues();
 
   Inventory(Connection varve, KeyStore store) {
     this.varve = varve;
     this.store = store;
   }
 
-  /** Ends the work of {@link #whenWhole}, unless the store is whole. */
-  static void requireWhole(Settings settings) {
-    if (!settings.isWhole()) {
-      throw new NotWhole();
-    }
-  }
-
-  /** Calls the store, and does so again once it is whole if the work has required that. */
-  <T> T whenWhole(Sql.Work<Sql, T> work) {
+  <T> T whenWhole(Attempt<T> attempt) {
     try {
-      return store.call(KeyStore.QUICK_MS, work);
+      return store.call(KeyStore.QUICK_MS, sql -> attempt.apply(sql, new Unknown(true)));
     } catch (NotWhole e) {
       complete();
     }
     try {
-      return store.call(KeyStore.QUICK_MS, work);
+      return store.call(KeyStore.QUICK_MS, sql -> attempt.apply(sql, new Unknown(false)));
     } catch (NotWhole e) {
-      throw busy("it has restarted again");
+      throw busy("it has changed again");
     }
   }
 
-  /** Makes the store whole. */
+  /** Compares the store with all the values that this peer has. */
   void complete() {
+    long needed = varve.db().t();
     try {
-      if (!reading.tryLock(KeyStore.QUICK_MS, MILLISECONDS)) {
-        throw busy("another thread is still at it");
+      long seen = progress.get();
+      while (!reading.tryLock(KeyStore.QUICK_MS, MILLISECONDS)) {
+        if (seen == progress.get()) {
+          throw busy("another thread is still at it");
+        }
+        seen = progress.get();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -117,7 +156,9 @@ final class Inventory {
     try {
       Settings settings = store.upgraded();
       if (!settings.isWhole()) {
-        read(settings, settings.wholeTo(), "");
+        readAll(settings);
+      } else if (compared(settings) < needed) {
+        read(settings, compared(settings), varve.db());
       }
     } catch (VarveException e) {
       throw e.code() == ErrorCode.INVALID ? e : busy(e.getMessage());
@@ -127,26 +168,26 @@ final class Inventory {
   }
 
   void sweep() {
-    Settings settings = store.upgraded();
-    read(settings, settings.sweptTo(), ", swept_to = mark");
+    readAll(store.upgraded());
   }
 
-  /** It comes last in its transaction, which then waits for no table while it holds this row. */
-  void advance(Sql tx, Settings settings, Database db) throws SQLException {
-    if (settings.isWhole() && db.t() - reached(settings.wholeTo(), db) >= ADVANCE_AFTER) {
-      tx.run(
-          "UPDATE varve_seal.store SET whole_to = ? WHERE format IN (SELECT format FROM varve_seal.store FOR UPDATE SKIP LOCKED)",
-          mark(db));
-    }
+  Holders holders(int attribute, String text) {
+    return whenWhole((sql, unknown) -> holders(sql, unknown, attribute, text));
   }
 
-  Holders holders(Sql sql, int attribute, String text) throws SQLException {
+  private Holders holders(Sql sql, Unknown unknown, int attribute, String text)
+      throws SQLException {
     Scrubber.checkLogging(sql);
     Settings settings = store.settings(sql);
-    requireWhole(settings);
     Secret secret = settings.secret();
     int length = Key.sealedLength(Key.encode(text));
     Holders holders = new Holders(new HashSet<>(), new HashSet<>(), new ArrayList<>());
+    for (SealedValues.Brief value : unknown.values(settings, MOST_VALUES_OF_A_SEARCH)) {
+      if (value.attribute() == attribute && value.length() == length) {
+        holders.subjects.add(value.subject());
+        holders.unread.add(value.entity());
+      }
+    }
     var unused =
         sql.rows(
             "SELECT subject, hash FROM varve_seal.hashes WHERE hash = ? OR hash BETWEEN ? AND ?",
@@ -166,47 +207,51 @@ final class Inventory {
     return holders;
   }
 
-  private void read(Settings settings, @Nullable Bookmark from, String alsoSet) {
+  /** A mark beyond all that was acknowledged is of a history that has been lost. */
+  private void readAll(Settings settings) {
     Database db = varve.db(Basis.NEWEST.synced());
-    Database since = db.history().since(reached(from, db));
-    for (Attribute attribute : db.schema().attributes()) {
-      if (attribute.type() != ValueType.BYTES) {
-        continue;
-      }
-      List<Value> values = new ArrayList<>();
-      for (Fact fact : since.datoms(Index.AEVT, attribute.ident())) {
-        UUID subject = fact.added() ? Key.subjectOf((Bytes) fact.v()) : null;
-        if (subject != null) {
-          values.add(new Value(subject, fact.e(), (Bytes) fact.v()));
-          if (values.size() == BATCH) {
-            add(attribute.id(), values);
-            values.clear();
-          }
-        }
-      }
-      add(attribute.id(), values);
-    }
-    String update =
-        "UPDATE varve_seal.store SET whole_in = v.was, whole_to = mark%s FROM (VALUES (?, ?)) v (was, mark) WHERE was = %s"
-            .formatted(alsoSet, KeyStore.INCARNATION);
-    inTurn(tx -> tx.texts(update + " RETURNING was", settings.incarnation(), mark(db)));
+    read(settings, compared(settings) <= db.t() ? compared(settings) : 0, db);
   }
 
-  private void add(int attribute, List<Value> values) {
+  private void read(Settings settings, long from, Database db) {
+    List<Value> batch = new ArrayList<>();
+    SealedValues.visit(
+        from,
+        db,
+        value -> {
+          batch.add(value);
+          if (batch.size() == BATCH) {
+            add(batch);
+            batch.clear();
+          }
+          return true;
+        });
+    add(batch);
+    String update =
+        "UPDATE varve_seal.store SET whole_in = v.was, swept_to = mark FROM (VALUES (?, ?)) v (was, mark) WHERE was = %s RETURNING was"
+            .formatted(KeyStore.INCARNATION);
+    String mark = new Bookmark(varve.info().id(), db.t()).toString();
+    inTurn(tx -> tx.texts(update, settings.incarnation(), mark));
+  }
+
+  private void add(List<Value> values) {
     if (values.isEmpty()) {
       return;
     }
+    progress.incrementAndGet();
     List<UUID> subjects = values.stream().map(Value::subject).toList();
     KeyStore.Rows rows = store.fetch(subjects);
     Secret secret = rows.settings().secret();
     Map<UUID, Key> keys = new HashMap<>();
     List<byte[]> hashes = new ArrayList<>();
     for (Value value : values) {
-      Key key = keys.computeIfAbsent(value.subject, subject -> store.key(rows.of(subject)));
-      byte[] text = key == null ? null : key.open(value.subject, attribute, value.sealed.toArray());
+      int attribute = value.attribute();
+      Key key = keys.computeIfAbsent(value.subject(), subject -> store.key(rows.of(subject)));
+      byte[] text =
+          key == null ? null : key.open(value.subject(), attribute, value.sealed().toArray());
       hashes.add(
           text == null
-              ? unread(secret, attribute, value.sealed.length(), value.entity)
+              ? unread(secret, attribute, value.sealed().length(), value.entity())
               : secret.hash(attribute, new String(text, UTF_8)));
     }
     Object[] lost = subjects.stream().filter(it -> !rows.bySubject().containsKey(it)).toArray();
@@ -229,15 +274,22 @@ final class Inventory {
             }));
   }
 
-  private String mark(Database db) {
-    return new Bookmark(varve.info().id(), db.t()).toString();
+  /** A mark from before a restore of Varve holds as far as the two histories are one. */
+  private long compared(Settings settings) {
+    Bookmark mark = settings.comparedTo();
+    return mark == null ? 0 : Math.min(mark.t(), shared(mark.database()));
   }
 
-  /** A mark from before a restore of Varve says nothing of today's transactions. */
-  private long reached(@Nullable Bookmark mark, Database db) {
-    return mark != null && mark.database().equals(varve.info().id()) && mark.t() <= db.t()
-        ? mark.t()
-        : 0;
+  private long shared(UUID database) {
+    DatabaseInfo info = varve.info();
+    if (database.equals(info.id())) {
+      return Long.MAX_VALUE;
+    }
+    return info.forks().stream()
+        .dropWhile(fork -> !fork.parent().equals(database))
+        .mapToLong(DatabaseInfo.Fork::t)
+        .min()
+        .orElse(0);
   }
 
   private static byte[] unread(Secret secret, int attribute, int length, long entity) {

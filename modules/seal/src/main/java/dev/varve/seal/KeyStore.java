@@ -70,7 +70,10 @@ record KeyStore(DataSource source, Key master, UUID origin) {
       ALTER TABLE varve_seal.hashes ALTER hash SET STATISTICS 0\
       """;
 
-  /** A store of 0.7.0 lacks these columns, and gets them when one is first to be written. */
+  /**
+   * A store of 0.7.0 lacks these columns, and gets them when one is first to be written. Only
+   * earlier programs use {@code whole_to} and {@code doubts}.
+   */
   private static final String MORE_COLUMNS =
       """
       DO $$ BEGIN IF NOT EXISTS (SELECT FROM pg_attribute
@@ -84,8 +87,7 @@ record KeyStore(DataSource source, Key master, UUID origin) {
 
   private static final String SETTINGS =
       """
-      SELECT secret, grace_seconds, more->>'graces', more->>'whole_in', more->>'whole_to',
-             more->>'swept_to', %s, now()
+      SELECT secret, grace_seconds, more->>'graces', more->>'whole_in', more->>'swept_to', %s, now()
       FROM varve_seal.store s, to_jsonb(s) more WHERE format = 1\
       """
           .formatted(INCARNATION);
@@ -105,17 +107,17 @@ record KeyStore(DataSource source, Key master, UUID origin) {
           .formatted(SETTINGS);
 
   /**
-   * The store's own row, and the server's time. See {@link Inventory} for the bookmarks.
+   * The store's own row, and the server's time. See {@link Inventory} for the rest.
    *
    * @param isWhole whether this incarnation has been compared with Varve's values
+   * @param comparedTo the last transaction whose values have been compared
    */
   record Settings(
       Secret secret,
       Graces graces,
       String incarnation,
       boolean isWhole,
-      @Nullable Bookmark wholeTo,
-      @Nullable Bookmark sweptTo,
+      @Nullable Bookmark comparedTo,
       Instant now) {}
 
   /**
@@ -238,15 +240,14 @@ record KeyStore(DataSource source, Key master, UUID origin) {
     if (secret == null) {
       throw VarveException.invalid("the key store belongs to another master key or database");
     }
-    String incarnation = row.getString(7);
+    String incarnation = row.getString(6);
     return new Settings(
         new Secret(secret),
         Graces.stored(Objects.requireNonNullElse(row.getString(3), ""), row.getLong(2)),
         incarnation,
         incarnation.equals(row.getString(4)),
         bookmark(row.getString(5)),
-        bookmark(row.getString(6)),
-        row.getTimestamp(8).toInstant());
+        row.getTimestamp(7).toInstant());
   }
 
   private static @Nullable Bookmark bookmark(@Nullable String text) {
@@ -255,7 +256,7 @@ record KeyStore(DataSource source, Key master, UUID origin) {
 
   private static Row readRow(ResultSet row) throws SQLException {
     String[] texts = (String[]) row.getArray("steps").getArray();
-    List<Step> steps = Stream.of(texts).map(Step::parse).toList();
+    List<Step> steps = Stream.of(texts).flatMap(text -> Step.parseStored(text).stream()).toList();
     return new Row(row.getObject("subject", UUID.class), steps, row.getBytes("wrapped"));
   }
 }

@@ -12,7 +12,6 @@ import dev.varve.model.VarveException;
 import dev.varve.seal.KeyStore.Settings;
 import dev.varve.seal.Standing.State;
 import dev.varve.seal.Standing.Steps;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -72,34 +71,33 @@ public final class Seal {
     var unused = StepFacts.age(varve);
     StepFacts facts = new StepFacts(varve.db());
     StepFacts.Unchecked inVarve = facts.steps(List.of(required(subject, "subject")));
-    Sql.Work<Sql, Key> save =
-        tx -> {
+    Inventory.Attempt<Key> save =
+        (tx, unknown) -> {
           Scrubber.checkSealing(tx);
           Settings settings = store.settings(tx);
-          Key key = take(tx, settings, subject, inVarve);
+          unknown.keepUp(settings);
+          KeyStore.Taken taken = store.take(tx, subject);
+          Key key = keyOf(taken, inVarve.check(settings.secret()).with(taken.row()));
+          if (taken.isNew()) {
+            unknown.requireNew(settings, subject);
+          }
           String insert = "INSERT INTO varve_seal.hashes VALUES (?, ?) ON CONFLICT DO NOTHING";
           tx.run(insert, subject, settings.secret().hash(id, text));
-          inventory.advance(tx, settings, facts.db());
           return key;
         };
-    Key key = inventory.whenWhole(sql -> sql.transact(save));
+    Key key = inventory.whenWhole((sql, unknown) -> sql.transact(tx -> save.apply(tx, unknown)));
     return Bytes.copyOf(key.seal(subject, id, clear));
   }
 
-  /** Keeps a new key only for a subject that is known never to have had one. */
-  private Key take(Sql tx, Settings settings, UUID subject, StepFacts.Unchecked inVarve)
-      throws SQLException {
-    KeyStore.Taken taken = store.take(tx, subject);
-    Steps steps = inVarve.check(settings.secret()).with(taken.row());
+  /** A subject that has steps has had a key, so it gets no new one. */
+  private Key keyOf(KeyStore.Taken taken, Steps steps) {
+    UUID subject = taken.row().subject();
     if (steps.standing().state() != State.LIVE) {
       throw new VarveException(ErrorCode.FORBIDDEN, subject + " is erased");
     }
     Key key = store.key(taken.row());
     if (key == null || (taken.isNew() && !steps.oldestFirst().isEmpty())) {
       throw lost(subject, "Restore a copy that has it, or give the person a new UUID");
-    }
-    if (taken.isNew()) {
-      Inventory.requireWhole(settings);
     }
     return key;
   }
@@ -127,7 +125,7 @@ public final class Seal {
   public List<Long> find(Database db, String attribute, String text) {
     int id = idOf(db, attribute);
     byte[] clear = Key.encode(required(text, "text"));
-    Inventory.Holders holders = inventory.whenWhole(sql -> inventory.holders(sql, id, text));
+    Inventory.Holders holders = inventory.holders(id, text);
     KeyCache.Fetched keys = fetch(holders.subjects());
     String where = ":where [?e " + Keyword.of(attribute) + " ?v]]";
     Consumer<Bytes> requireKey =

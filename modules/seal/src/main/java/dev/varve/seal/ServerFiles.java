@@ -16,8 +16,8 @@ final class ServerFiles {
   private static final String MAY_LIST =
       "SELECT WHERE (SELECT bool_and(has_function_privilege(f, 'EXECUTE')) FROM unnest(?) f)";
 
-  private static final String IN_DOUBT =
-      "SELECT FROM varve_seal.store WHERE doubts > 0 OR current_setting('summarize_wal', true)::boolean";
+  private static final String DESTROYED =
+      "SELECT FROM varve_seal.keys WHERE state = 'DESTROYED' LIMIT 1";
 
   /** A server that took over has a log of its own, which its primary's sweeps did not clear. */
   private static final String UNCLEARED =
@@ -91,13 +91,16 @@ final class ServerFiles {
     }
   }
 
-  /** A role that was set up for 0.7.0 cannot look, so it must have no cause to doubt. */
+  /**
+   * A role that was set up for 0.7.0 cannot look. Nothing that it may read shows a recycled file of
+   * the log, or a copy that a crash has left, so it can only do its part.
+   */
   private static void clearUnseen(Sql sql) throws SQLException {
-    sql.run("SELECT pg_switch_wal()");
-    checkpoint(sql);
-    if (exists(sql, IN_DOUBT)) {
+    if (exists(sql, DESTROYED)) {
+      sql.run("SELECT pg_switch_wal()");
+      checkpoint(sql);
       throw new SQLException(
-          "a crash or a setting may have left keys in its files. So that a sweep can look, run as its superuser: GRANT EXECUTE ON FUNCTION %s TO %s"
+          "the keys that were due are destroyed, but this role cannot see whether a file still holds one. Run as its superuser, in this database: GRANT EXECUTE ON FUNCTION %s TO %s"
               .formatted(
                   String.join(", ", LISTERS),
                   sql.texts("SELECT quote_ident(current_user)").getFirst()));
@@ -106,7 +109,7 @@ final class ServerFiles {
 
   /** It deletes log that a standby without a slot may lack, so a commit waits for that first. */
   private static void checkpoint(Sql sql) throws SQLException {
-    sql.transact(tx -> tx.texts("UPDATE varve_seal.store SET doubts = doubts"));
+    sql.transact(tx -> tx.texts("UPDATE varve_seal.store SET format = format"));
     sql.run("CHECKPOINT");
   }
 

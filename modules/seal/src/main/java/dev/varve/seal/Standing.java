@@ -3,6 +3,7 @@ package dev.varve.seal;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -43,12 +44,39 @@ public record Standing(State state, Instant since, Set<String> holds) {
     DESTROY
   }
 
-  /** One decision. Its text, which has a line for each field, is what is stored and signed. */
-  record Step(UUID subject, Instant at, Action action, String reference, String user) {
+  /**
+   * One decision. Its text, which has a line for each field, is what is stored and signed.
+   *
+   * @param isRepeat whether the call found it taken already. Only a backup may know of a failed
+   *     call that undid it, so the repeat is kept too, and prevails if that backup is restored
+   */
+  record Step(
+      UUID subject, Instant at, Action action, String reference, String user, boolean isRepeat) {
+    private static final int LINES = 5;
+
+    Step(UUID subject, Instant at, Action action, String reference, String user) {
+      this(subject, at, action, reference, user, false);
+    }
+
     static Step parse(String text) {
-      String[] field = text.split("\n", -1);
-      Instant at = Instant.parse(field[1]);
-      return new Step(UUID.fromString(field[0]), at, Action.valueOf(field[2]), field[3], field[4]);
+      return parseStored(text).getFirst();
+    }
+
+    /** Reads a step, and the repeats that follow it. Earlier releases ignore those lines. */
+    static List<Step> parseStored(String text) {
+      String[] line = text.split("\n", -1);
+      List<Step> steps = new ArrayList<>();
+      for (int i = 0; i < line.length; i += LINES) {
+        UUID subject = UUID.fromString(line[i]);
+        Action action = Action.valueOf(line[i + 2]);
+        steps.add(
+            new Step(subject, Instant.parse(line[i + 1]), action, line[i + 3], line[i + 4], i > 0));
+      }
+      return steps;
+    }
+
+    Step repeated() {
+      return new Step(subject, at, action, reference, user, true);
     }
 
     String text() {
@@ -66,6 +94,15 @@ public record Standing(State state, Instant since, Set<String> holds) {
               .toList());
     }
 
+    /** Returns the texts that {@link Step#parseStored} reads. */
+    String[] stored() {
+      List<String> texts = new ArrayList<>();
+      for (Step step : oldestFirst) {
+        texts.add(step.isRepeat ? texts.removeLast() + "\n" + step.text() : step.text());
+      }
+      return texts.toArray(String[]::new);
+    }
+
     Standing standing() {
       Set<String> holds = new TreeSet<>();
       Instant enabled = Instant.EPOCH;
@@ -74,7 +111,7 @@ public record Standing(State state, Instant since, Set<String> holds) {
         switch (step.action) {
           case HOLD -> holds.add(step.reference);
           case LIFT -> holds.remove(step.reference);
-          case CANCEL, WITHDRAW -> enabled = step.at;
+          case CANCEL, WITHDRAW -> enabled = step.isRepeat ? enabled : step.at;
           case DESTROY -> destroyed = destroyed == null ? step.at : destroyed;
           case ERASE -> {}
         }
@@ -93,8 +130,9 @@ public record Standing(State state, Instant since, Set<String> holds) {
       Map<String, Instant> requests = new HashMap<>();
       for (Step step : oldestFirst) {
         if (step.action == Action.ERASE) {
-          requests.put(step.reference, step.at);
-        } else if (step.action == Action.WITHDRAW) {
+          requests.merge(step.reference, step.at, (first, at) -> step.isRepeat ? first : at);
+        } else if (step.action == Action.WITHDRAW
+            || (step.action == Action.CANCEL && step.isRepeat)) {
           requests.remove(step.reference);
         } else if (step.action == Action.CANCEL && requests.remove(step.reference) == null) {
           // A cancellation of 0.7.0 may name anything, and enabled the key.
@@ -119,12 +157,14 @@ public record Standing(State state, Instant since, Set<String> holds) {
       };
     }
 
-    /** Adds a step that is needed. */
+    /** Adds a step that is needed, or a repeat. */
     Steps then(Step step) {
-      Action action =
-          step.action == Action.CANCEL && requests().size() > 1 ? Action.WITHDRAW : step.action;
-      return of(
-          oldestFirst, List.of(new Step(step.subject, step.at, action, step.reference, step.user)));
+      boolean leavesOne = step.action == Action.CANCEL && !step.isRepeat && requests().size() > 1;
+      Step taken =
+          leavesOne
+              ? new Step(step.subject, step.at, Action.WITHDRAW, step.reference, step.user)
+              : step;
+      return of(oldestFirst, List.of(taken));
     }
 
     /** Tells whether a sweep is to destroy the key. */

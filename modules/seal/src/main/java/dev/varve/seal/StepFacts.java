@@ -21,6 +21,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
@@ -35,21 +36,22 @@ import org.jspecify.annotations.Nullable;
  * the history.
  */
 record StepFacts(Database db) {
-  private static final String SCHEMA =
-      """
-      [{:db/ident :seal/signature :db/valueType "string" :db/cardinality "one" :db/unique "identity"}
-       {:db/ident :seal/subject :db/valueType "uuid" :db/cardinality "one" :db/index true}
-       {:db/ident :seal/at :db/valueType "instant" :db/cardinality "one"}
-       {:db/ident :seal/action :db/valueType "string" :db/cardinality "one"}
-       {:db/ident :seal/reference :db/valueType "string" :db/cardinality "one"}
-       {:db/ident :seal/user :db/valueType "string" :db/cardinality "one"}
-       {:db/ident :seal/grace-seconds :db/valueType "long" :db/cardinality "one" :db/index true}]\
-      """;
-
   private static final int SUBJECTS_A_QUERY = 2_000;
   private static final String SIGNATURE = "seal/signature";
   private static final String SUBJECT = "seal/subject";
   private static final String SECONDS = "seal/grace-seconds";
+  private static final String REPEAT = "seal/repeat";
+  private static final List<Map<String, Object>> SCHEMA =
+      List.of(
+          attribute(SIGNATURE, "string", Map.of("db/unique", "identity")),
+          attribute(SUBJECT, "uuid", Map.of("db/index", true)),
+          attribute("seal/at", "instant", Map.of()),
+          attribute("seal/action", "string", Map.of()),
+          attribute("seal/reference", "string", Map.of()),
+          attribute("seal/user", "string", Map.of()),
+          attribute(SECONDS, "long", Map.of("db/index", true)),
+          attribute(REPEAT, "string", Map.of()));
+
   private static final Kind STEP =
       new Kind("step", List.of(SUBJECT, "seal/at", "seal/action", "seal/reference", "seal/user"));
   private static final Kind GRACE = new Kind("grace", List.of("seal/at", SECONDS));
@@ -61,21 +63,22 @@ record StepFacts(Database db) {
     }
 
     /** The signature is the entity's identity, so writing one twice changes nothing. */
-    TxRequest request(Secret secret, String text, Object... values) {
+    Map<String, Object> entity(Secret secret, String text, Object... values) {
       Map<String, Object> facts = new HashMap<>(Map.of(SIGNATURE, signature(secret, text)));
       for (int i = 0; i < values.length; i++) {
         facts.put(fields.get(i), values[i]);
       }
-      return TxRequest.of(List.of(facts));
+      return facts;
     }
   }
 
   /** An entity as some transaction left it, which is not yet known to be the library's. */
-  private record Version(String text, @Nullable Object signature, boolean isLast) {
+  private record Version(
+      String text, @Nullable Object signature, @Nullable Object repeat, boolean isLast) {
     /** A withdrawal reads as a cancellation, and only its signature tells it from one. */
     Stream<Version> readings() {
       String withdrawal = text.replaceFirst("\nCANCEL\n", "\nWITHDRAW\n");
-      return Stream.of(this, new Version(withdrawal, signature, isLast)).distinct();
+      return Stream.of(this, new Version(withdrawal, signature, repeat, isLast)).distinct();
     }
   }
 
@@ -83,7 +86,15 @@ record StepFacts(Database db) {
   record Unchecked(List<Version> versions) {
     Written check(Secret secret) {
       List<Version> readings = versions.stream().flatMap(Version::readings).toList();
-      Map<Step, Boolean> steps = signed(STEP, secret, readings, Step::parse);
+      Map<Step, Boolean> steps = new HashMap<>(signed(STEP, secret, readings, Step::parse));
+      for (Version version : versions) {
+        if (version.repeat instanceof String signed) {
+          String text = signed.substring(0, Math.max(0, signed.lastIndexOf('\n')));
+          if (signed.equals(signedRepeat(secret, text))) {
+            steps.put(Step.parse(text).repeated(), true);
+          }
+        }
+      }
       return new Written(
           steps.keySet().stream().collect(Collectors.groupingBy(Step::subject)), steps);
     }
@@ -113,10 +124,11 @@ record StepFacts(Database db) {
   static StepFacts newest(Connection varve) {
     StepFacts facts = new StepFacts(varve.db(Basis.NEWEST.synced()));
     // A restore may have gone back to before the schema.
-    if (facts.has(SECONDS)) {
+    var missing = SCHEMA.stream().filter(it -> !facts.has("" + it.get("db/ident"))).toList();
+    if (missing.isEmpty()) {
       return facts;
     }
-    varve.transact(SCHEMA);
+    varve.transact(missing);
     return new StepFacts(varve.db());
   }
 
@@ -157,14 +169,38 @@ record StepFacts(Database db) {
     return signed(GRACE, secret, versions, Grace::parse);
   }
 
-  static TxRequest request(Secret secret, Step it) {
-    Action shown = it.action() == Action.WITHDRAW ? Action.CANCEL : it.action();
-    Object[] values = {it.subject(), it.at(), shown.name(), it.reference(), it.user()};
-    return STEP.request(secret, it.text(), values).withUser(it.user());
+  /** A repeat is no step to an auditor, so it is a fact of the subject's first step. */
+  static TxRequest request(Secret secret, Step step, Steps all) {
+    if (!step.isRepeat()) {
+      return request(secret, step);
+    }
+    Map<String, Object> first = entity(secret, all.oldestFirst().getFirst());
+    first.put(REPEAT, signedRepeat(secret, step.text()));
+    return TxRequest.of(List.of(first)).withUser(step.user());
   }
 
-  static TxRequest request(Secret secret, Grace grace) {
-    return GRACE.request(secret, grace.text(), grace.since(), grace.seconds());
+  static TxRequest request(Secret secret, Step step) {
+    return TxRequest.of(List.of(entity(secret, step))).withUser(step.user());
+  }
+
+  static TxRequest request(Secret secret, Grace it) {
+    return TxRequest.of(List.of(GRACE.entity(secret, it.text(), it.since(), it.seconds())));
+  }
+
+  private static Map<String, Object> entity(Secret secret, Step it) {
+    Action shown = it.action() == Action.WITHDRAW ? Action.CANCEL : it.action();
+    Object[] values = {it.subject(), it.at(), shown.name(), it.reference(), it.user()};
+    return STEP.entity(secret, it.text(), values);
+  }
+
+  private static String signedRepeat(Secret secret, String text) {
+    return text + "\n" + HexFormat.of().formatHex(secret.hash("repeat", text));
+  }
+
+  private static Map<String, Object> attribute(String name, String type, Map<String, ?> more) {
+    Map<String, Object> attribute = new TreeMap<>(more);
+    attribute.putAll(Map.of("db/ident", name, "db/valueType", type, "db/cardinality", "one"));
+    return attribute;
   }
 
   /** Returns why Varve would refuse a request, as it does in a dated import, or null. */
@@ -173,11 +209,15 @@ record StepFacts(Database db) {
       var unused = db.with(request);
       return null;
     } catch (VarveException e) {
-      return switch (e.code()) {
-        case INVALID, FORBIDDEN, CONFLICT -> e.getMessage();
-        default -> throw e;
-      };
+      if (isRefusal(e)) {
+        return e.getMessage();
+      }
+      throw e;
     }
+  }
+
+  static boolean isRefusal(VarveException e) {
+    return Set.of(ErrorCode.INVALID, ErrorCode.FORBIDDEN, ErrorCode.CONFLICT).contains(e.code());
   }
 
   private Stream<Fact> everAsserted(String attribute) {
@@ -207,7 +247,9 @@ record StepFacts(Database db) {
                 .map(value)
                 .map(Objects::toString)
                 .collect(Collectors.joining("\n"));
-        versions.add(new Version(text, value.apply(SIGNATURE), t.equals(changes.lastKey())));
+        Object repeat = has(REPEAT) ? value.apply(REPEAT) : null;
+        versions.add(
+            new Version(text, value.apply(SIGNATURE), repeat, t.equals(changes.lastKey())));
       });
     });
     return versions;
