@@ -221,14 +221,21 @@ public final class StoppedLog implements LogTail, RefReader {
     return longest.read(afterT, maxBytes, longest.chain().mark().position());
   }
 
+  /**
+   * Gives what a restart would: the value of the last ballot, whatever the versions of those that
+   * lost to it. Only after damage can a member know of a later one that was chosen.
+   */
   @Override
   public CompletableFuture<Ref> peek(String name) {
-    Value newest = Value.ABSENT;
-    for (Member member : members.values()) {
-      Registers refs = member.held.refs();
-      for (long id : new long[] {refs.get(name).chosenId(), refs.get(name).acceptedId()}) {
-        newest = refs.value(id).version() > newest.version() ? refs.value(id) : newest;
-      }
+    List<Registers> all = members.values().stream().map(member -> member.held.refs()).toList();
+    Value newest =
+        all.stream()
+            .reduce((a, b) -> b.get(name).accepted().isAfter(a.get(name).accepted()) ? b : a)
+            .map(refs -> refs.value(refs.get(name).acceptedId()))
+            .orElse(Value.ABSENT);
+    for (Registers refs : all) {
+      Value chosen = refs.value(refs.get(name).chosenId());
+      newest = chosen.version() >= newest.version() ? chosen : newest;
     }
     return CompletableFuture.completedFuture(newest.toRef());
   }

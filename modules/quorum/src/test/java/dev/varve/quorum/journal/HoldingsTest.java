@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Values that one member holds as accepted, and that the next read would make the truth. */
 class HoldingsTest {
@@ -47,11 +48,25 @@ class HoldingsTest {
     assertThat(stopped()).isEmpty();
   }
 
+  /** A proposer reached only s1, which then went down while the others chose something else. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void theStoppedDisksGiveNoValueThatLostToAnother(long version) throws IOException {
+    rig.await(rig.admin().refs().read("r"));
+    accept("r", new Ballot(0, 1), new Value(version, new long[] {7}, new byte[] {0}));
+    rig.host("s1").kill();
+    assertThat(rig.await(rig.admin().refs().compareAndSet("r", 0, new byte[] {1}))).isTrue();
+    assertThat(stoppedLog().peek("r").join().bytes()).containsExactly(1);
+  }
+
   private void plant(String ref, long version) {
     byte[] content = AccessList.EMPTY.encode();
     rig.await(rig.admin().refs().compareAndSet(ref, 0, content));
-    Protocol.Accept accept =
-        new Protocol.Accept(ref, new Ballot(9, 9), new Value(version, new long[] {7}, content));
+    accept(ref, new Ballot(9, 9), new Value(version, new long[] {7}, content));
+  }
+
+  private void accept(String ref, Ballot ballot, Value value) {
+    Protocol.Accept accept = new Protocol.Accept(ref, ballot, value);
     rig.await(
         rig.host("admin")
             .network()
@@ -65,8 +80,12 @@ class HoldingsTest {
   }
 
   private List<String> stopped() throws IOException {
+    return stoppedLog().disagreements();
+  }
+
+  private StoppedLog stoppedLog() throws IOException {
     Map<String, Disk> disks = new TreeMap<>();
     rig.cluster.nodes().forEach(node -> disks.put(node.name(), rig.world.host(node).disk()));
-    return new StoppedLog(rig.cluster, disks).disagreements();
+    return new StoppedLog(rig.cluster, disks);
   }
 }
