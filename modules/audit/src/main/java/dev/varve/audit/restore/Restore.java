@@ -5,7 +5,9 @@ import dev.varve.audit.source.BackupSource;
 import dev.varve.audit.verify.Findings;
 import dev.varve.audit.verify.JoinCheck;
 import dev.varve.audit.verify.Verifier;
+import dev.varve.index.refusal.KeyTable;
 import dev.varve.index.refusal.RefusalRefs;
+import dev.varve.index.refusal.RefusedKey;
 import dev.varve.index.root.Catalog;
 import dev.varve.index.root.Root;
 import dev.varve.model.Batch;
@@ -38,6 +40,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Fills a new cluster's storage from a backup: the segments, the log, and last the catalog. Until
@@ -175,7 +178,11 @@ public final class Restore {
     patiently(admin, () -> admin.await(quorum.found()));
     RefReader.Ref existing = patiently(admin, () -> admin.await(quorum.refs().read(Catalog.REF)));
     if (existing.version() > 0) {
-      return finishedEarlier(Catalog.decode(existing).root().database());
+      DatabaseInfo made = finishedEarlier(Catalog.decode(existing).root().database());
+      if (!point.isNamed) {
+        patiently(admin, () -> requireRefusals(admin, cluster, quorum.refs()));
+      }
+      return made;
     }
     Position reached = backup.reached();
     if (!clockAccepted && reached.isAfter(point.end)) {
@@ -254,6 +261,27 @@ public final class Restore {
       throw endedEarlierAt(fork.t());
     }
     return found;
+  }
+
+  /** Once the catalog exists, the list of refused keys is the new writer's to change. */
+  private Unit requireRefusals(Host admin, Cluster cluster, Refs refs) {
+    RefusalRefs.Slot<RefusalRefs.Tables> slot = RefusalRefs.TABLES;
+    List<KeyTable> listed = slot.decode(admin.await(refs.read(slot.name()))).keys();
+    SegmentStore store = new SegmentClient(admin, cluster, refs);
+    for (KeyTable table : backup.refusalTables()) {
+      for (int part = 0; part < table.parts() && !listed.contains(table); part++) {
+        var levels =
+            table.gather(part, listed, admin, store).stream()
+                .collect(Collectors.toMap(RefusedKey::name, RefusedKey::level, Math::max));
+        if (table.gather(part, List.of(table), backup.host, backup.segments).stream()
+            .anyMatch(key -> levels.getOrDefault(key.name(), Long.MIN_VALUE) < key.level())) {
+          throw VarveException.invalid(
+              "an earlier try made the database without some refused keys that the backup has by now: restore into a new directory, or do without them with --as-of "
+                  + point.end.t());
+        }
+      }
+    }
+    return Unit.UNIT;
   }
 
   private VarveException endedEarlierAt(long t) {

@@ -52,8 +52,8 @@ public final class JoinCheck {
     return Optional.ofNullable(check.sign)
         .map(sign ->
             ("the backup seems to join two histories, and may lack acknowledged transactions: %s."
-                    + " Back the cluster up to a new place. Failing that, a restore with --as-of %d takes only the first history")
-                .formatted(sign, indexedT));
+                    + " Back the cluster up to a new place. Failing that, a restore with --as-of %d takes only what is indexed. --as-of %d takes all, which is right if this is a salvage that only forgot a recovery")
+                .formatted(sign, indexedT, backup.lastT()));
   }
 
   private void see(Frame frame) {

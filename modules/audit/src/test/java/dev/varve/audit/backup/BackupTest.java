@@ -55,6 +55,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,6 +129,26 @@ public class BackupTest {
     TailClient refs = new TailClient(child.admin, child.cluster);
     world.await(new SegmentClient(child.admin, child.cluster, refs).delete(List.of(table)));
     assertThat(Rig.problems(child.running())).singleElement().asString().endsWith("is missing");
+  }
+
+  /** The first try made the catalog, and was killed before it could say so. */
+  @Test
+  void aRestoreThatIsRunAgainLeavesOutNoRefusal() throws IOException {
+    sendEach(rig, 1, 0);
+    backUp(rig, "b");
+    Rig child = new Rig(world, "child-");
+    Function<RestorePoint, UUID> restore =
+        point -> Restore.checked(point, _ -> {}).into(child.admin, child.cluster, _ -> {}).id();
+    UUID first = restore.apply(RestorePoint.latest(open("b")));
+    backUp(rig, "b");
+    assertThat(restore.apply(RestorePoint.latest(open("b")))).isEqualTo(first);
+
+    sendEach(rig, 2, 0);
+    backUp(rig, "b");
+    BackupSource later = open("b");
+    assertThatThrownBy(() -> restore.apply(RestorePoint.latest(later)))
+        .hasMessageContainingAll("refused keys", "--as-of " + later.lastT());
+    assertThat(restore.apply(RestorePoint.asOf(later, later.lastT()))).isEqualTo(first);
   }
 
   public static List<String> sendEach(Rig to, int keys, long attempt) {
