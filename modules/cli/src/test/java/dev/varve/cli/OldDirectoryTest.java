@@ -7,6 +7,7 @@ import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.directory.KeptCredentials;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Credentials;
+import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.server.auth.Access;
 import dev.varve.server.auth.Token;
@@ -103,6 +104,27 @@ class OldDirectoryTest {
     Path data = Files.createDirectories(home.resolve("new/db/storage-1"));
     Files.writeString(data.resolve("clock"), String.join(" ", clock));
     assertThat(restored.ok("restore", "--from=" + backup).out()).contains("Restored database");
+  }
+
+  @Test
+  void aRevocationTakesTheCertificatesThatEveryCopyHasIssuedUnderTheName() throws Exception {
+    varve.ok("credentials", "app");
+    copy.ok("credentials", "app");
+    varve.ok("credentials", "app", "--revoke");
+    assertThat(new AccessFiles(new ClusterDir(home.resolve("db"))).read().revokedCertificates())
+        .contains(Revocations.entry(Credentials.load(home.resolve("copy/db/credentials/app.pem"))));
+  }
+
+  @Test
+  void aRestoreBesideTheOldFoldersKeepsWhatACopyRevokedAfterTheBackup() throws Exception {
+    String secret = varve.ok("token add", "app", "--role=read").out().strip();
+    varve.ok("backup", "--to=b");
+    copy.ok("token revoke", "app");
+    varve.ok("down");
+    Shell restored = new Shell(Files.createDirectories(home.resolve("new")));
+    restored.ok("restore", "--from=../b", "--credentials-from=../db", "--port=0", "--storage=1");
+    List<String> lines = new ClusterDir(home.resolve("new/db")).tokens().read();
+    assertThat(Token.find(Token.parseAll(lines), secret)).isNull();
   }
 
   @Test

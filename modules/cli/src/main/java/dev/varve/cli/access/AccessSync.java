@@ -156,6 +156,26 @@ public final class AccessSync {
     }
   }
 
+  /**
+   * Tells the cluster of the directory's certificates, so that any copy can revoke them by name.
+   */
+  void announceCertificates() {
+    String why = "no storage node answers";
+    if (client.health(dir.nodes(Role.STORAGE)).stream().anyMatch(Client.Health::isUp)) {
+      try (Host admin = dir.admin()) {
+        Refs refs = new QuorumClient(admin, dir.cluster(), LogConfig.defaults()).refs();
+        new Replacements(dir, admin, refs)
+            .publish(new AccessFiles(dir).read().revokedCertificates());
+        return;
+      } catch (VarveException e) {
+        why = e.getMessage();
+      }
+    }
+    Console.note(
+        "Only this directory can revoke them until you run \"varve token sync\" or \"varve up\" here, since "
+            + why);
+  }
+
   /** Merges the lists if storage is there to ask, and otherwise returns why it could not. */
   Optional<String> tryMerge() {
     try {

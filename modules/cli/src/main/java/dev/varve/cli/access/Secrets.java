@@ -90,6 +90,7 @@ public final class Secrets {
         dir.checkNewName(name);
         authority.issue(name, role, pem, hosts.toArray(String[]::new));
         Console.print(pem.toString());
+        new AccessSync(dir).announceCertificates();
         return 0;
       }
       Credentials old = Credentials.load(pem);

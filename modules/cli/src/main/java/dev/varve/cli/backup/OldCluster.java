@@ -12,19 +12,21 @@ import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.model.merkle.Hash;
 import dev.varve.runtime.Role;
+import dev.varve.storage.RefReader;
+import dev.varve.storage.access.AccessList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.util.List;
+import java.util.Set;
 
 /**
  * What the storage folders of the cluster that was backed up say, beside its backup.
  *
  * @param hasStoodStill whether it has taken no write since the backup's end, up to now
- * @param tokens the lines of its access list that its nodes accept
+ * @param access the lines of its access list that its nodes accept, and all that it has revoked
  */
-record OldCluster(boolean hasStoodStill, List<String> tokens) {
-  private static final OldCluster UNSEEN = new OldCluster(false, List.of());
+record OldCluster(boolean hasStoodStill, AccessList access) {
+  private static final OldCluster UNSEEN = new OldCluster(false, AccessList.EMPTY);
 
   /**
    * Throws if the folders have more than the backup. They may be lost after a disaster, and in use
@@ -62,19 +64,21 @@ record OldCluster(boolean hasStoodStill, List<String> tokens) {
           backup);
     }
     // Folders that end with the backup may be an old copy, so they alone prove nothing.
-    return new OldCluster(dir.isRetired() && !folders.areACopy, folders.tokens);
+    return new OldCluster(dir.isRetired() && !folders.areACopy, folders.access);
   }
 
-  private record Folders(long era, Position end, Hash root, List<String> tokens, boolean areACopy) {
+  private record Folders(long era, Position end, Hash root, AccessList access, boolean areACopy) {
     static Folders of(ClusterDir dir) throws IOException {
       Sources.checkStopped(dir);
       try (Sources sources = new Sources()) {
         StoppedSource folders = sources.folders(dir);
+        RefReader.Ref ref = folders.newest(AccessList.REF);
+        AccessList all = AccessList.of(ref).merge(folders.remembered(ref.version()));
         return new Folders(
             folders.catalog().root().database().era(),
             folders.acknowledged(),
             OldCluster.root(folders),
-            new AccessSeal(dir).accepted(folders::newest),
+            all.withTokens(Set.copyOf(new AccessSeal(dir).accepted(folders::newest))::contains),
             new Copies(dir).hasRunElsewhere());
       }
     }

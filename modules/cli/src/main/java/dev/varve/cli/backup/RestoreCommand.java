@@ -100,10 +100,10 @@ public final class RestoreCommand implements Callable<Integer> {
       BackupSource newest = sources.backup(from, encryption);
       RestorePin pin = new RestorePin(dir);
       KeptCredentials kept = kept(dir, newest);
-      List<String> tokens =
+      AccessList oldAccess =
           kept == null || asOf != null
-              ? List.of()
-              : OldCluster.beside(newest, kept.from()).tokens();
+              ? AccessList.EMPTY
+              : OldCluster.beside(newest, kept.from()).access();
       Plan plan = plan(dir, asOf == null ? pin.applyToWhole(newest) : pin.applyTo(newest));
       Restore restore = plan.restore;
       if (kept != null && asOf == null) {
@@ -126,7 +126,7 @@ public final class RestoreCommand implements Callable<Integer> {
         } else if (kept != null) {
           kept.copyAccessTo(dir);
         }
-        new AccessFiles(dir).adopt(new AccessList(tokens, List.of(), List.of()));
+        new AccessFiles(dir).adopt(oldAccess);
         inheritAccess(dir, newest.access(), restore);
         fill(dir, local, restore, newest.access(), isNew);
       }

@@ -29,6 +29,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
@@ -73,6 +74,21 @@ public record ClusterDir(Path root) {
   /** The authority's certificate alone, for HTTPS clients. */
   public Path authorityCertificate() {
     return root.resolve("credentials").resolve("authority.crt");
+  }
+
+  /** Returns the names that "varve credentials" has given credentials in this directory. */
+  List<String> unlistedHolders() {
+    List<String> own =
+        Stream.concat(
+                Stream.of("authority", ADMIN, "peer"),
+                cluster().nodes().stream().map(Cluster.Node::name))
+            .toList();
+    return Stream.of(Objects.requireNonNullElse(credentials().toFile().list(), new String[0]))
+        .filter(file -> file.endsWith(".pem"))
+        .map(file -> file.substring(0, file.lastIndexOf('.')))
+        .filter(name -> !own.contains(name))
+        .sorted()
+        .toList();
   }
 
   public Certificate authority() {
@@ -396,11 +412,19 @@ public record ClusterDir(Path root) {
 
   /** Remembers a setting, or forgets it if the value is null. */
   public void set(String name, @Nullable Object value) throws IOException {
-    Properties settings = settings();
-    settings.compute(name, (_, _) -> value == null ? null : value.toString());
-    StringWriter text = new StringWriter();
-    settings.store(text, "Written by the varve command");
-    SmallFiles.replace(settingsFile(), text.toString());
+    Path lockFile = root.resolve("settings.lock");
+    // A file's lock keeps out only other processes.
+    synchronized (ClusterDir.class) {
+      try (FileChannel lock =
+          FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        lock.lock();
+        Properties settings = settings();
+        settings.compute(name, (_, _) -> value == null ? null : value.toString());
+        StringWriter text = new StringWriter();
+        settings.store(text, "Written by the varve command");
+        SmallFiles.replace(settingsFile(), text.toString());
+      }
+    }
   }
 
   private Properties settings() {

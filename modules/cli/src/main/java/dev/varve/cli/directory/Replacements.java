@@ -12,8 +12,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The certificates that were issued in place of revoked ones, which an older copy of the directory
- * does not have. They are kept in a ref, as lines like those of {@link Revocations}.
+ * The certificates that were issued in place of revoked ones, or for unlisted holders, which
+ * another copy of the directory does not have. They are kept in a ref, as lines like those of
+ * {@link Revocations}.
  */
 public record Replacements(ClusterDir dir, Host admin, Refs refs) {
   private static final String REF = AccessList.REPLACEMENTS_REF;
@@ -21,8 +22,7 @@ public record Replacements(ClusterDir dir, Host admin, Refs refs) {
   /** Adds those that this directory holds. */
   public void publish(List<String> revoked) {
     add(
-        revoked.stream()
-            .map(Replacements::name)
+        Stream.concat(revoked.stream().map(Replacements::name), dir.unlistedHolders().stream())
             .distinct()
             .flatMap(this::held)
             .filter(entry -> !revoked.contains(entry))
