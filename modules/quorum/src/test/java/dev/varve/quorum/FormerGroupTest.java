@@ -39,7 +39,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All of a former group, a minority of the present one, come back on disks from before it grew. */
 class FormerGroupTest {
@@ -458,9 +457,11 @@ class FormerGroupTest {
     Rig rig = meetAfterAChangeOfAccess();
     rig.await(rig.admin().refs().compareAndSet(AccessList.REF, 0, AccessList.EMPTY.encode()));
     rig.run(10_000);
+    long version = rig.await(rig.admin().refs().read(AccessList.REF)).version();
+    assertThat(version).isGreaterThan(1);
     assertThat(List.of("s1", "s2", "s3"))
         .map(name -> AccessVersion.of(rig.host(name)))
-        .allMatch(access -> access.isHeld() && access.heard() == 2);
+        .allMatch(access -> access.isHeld() && access.heard() == version);
   }
 
   @Test
@@ -491,9 +492,6 @@ class FormerGroupTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "S96: a revocation does not outrank a version of which only a peer has heard",
-      withExceptions = AssertionError.class)
   void andOneOfWhichOnlyAPeerHasHeard() {
     Grown grown = Grown.from(1, 1);
     Rig rig = grown.rig;
@@ -505,10 +503,15 @@ class FormerGroupTest {
     rig.world.host("old", Role.ADMIN).kill();
     rig.start("s1");
     beginToMeet(grown).run(10_000);
-    long held = AccessVersion.of(peer).held();
-    rig.await(rig.admin().refs().compareAndSet(AccessList.REF, 0, AccessList.EMPTY.encode()));
-    rig.run(3000);
-    assertThat(AccessVersion.of(rig.host("s2")).heard()).isGreaterThan(held);
+    for (int change = 0; change < 3; change++) {
+      long held = AccessVersion.of(peer).held();
+      Refs refs = rig.admin().refs();
+      long version = rig.await(refs.read(AccessList.REF)).version();
+      assertThat(rig.await(refs.compareAndSet(AccessList.REF, version, AccessList.EMPTY.encode())))
+          .isTrue();
+      rig.run(3000);
+      assertThat(AccessVersion.of(rig.host("s2")).heard()).isGreaterThan(held);
+    }
   }
 
   private static Grown forkTheAccessList(Grown grown) {

@@ -25,7 +25,8 @@ public interface Refs extends RefReader {
   }
 
   /**
-   * Sets a ref if its version is still the one expected, making it the next version.
+   * Sets a ref if its version is still the one expected, making it the next version. The access
+   * list may skip some.
    *
    * @return false if the ref has another version and this call changed nothing. After a failure,
    *     the change may or may not have been made

@@ -12,6 +12,7 @@ import dev.varve.quorum.protocol.Registers.Value;
 import dev.varve.runtime.Host;
 import dev.varve.storage.RefReader;
 import dev.varve.storage.Refs;
+import dev.varve.storage.access.AccessList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -137,6 +138,7 @@ public final class QuorumRefs implements Refs {
   private boolean swap(
       String name, long expectedVersion, byte @Nullable [] expectedBytes, byte[] bytes) {
     Set<Long> proposed = new HashSet<>();
+    Set<Long> replaced = new HashSet<>();
     List<Seen> seen =
         Stream.of(written.get(name), read.get(name)).filter(Objects::nonNull).toList();
     UnaryOperator<Value> swap =
@@ -148,7 +150,9 @@ public final class QuorumRefs implements Refs {
           }
           long id = host.random().nextLong(1, Long.MAX_VALUE);
           proposed.add(id);
-          return current.next(id, bytes);
+          replaced.add(current.id());
+          long least = name.equals(AccessList.REF) ? AccessList.leastVersion(generation()) : 0;
+          return current.next(id, bytes, least);
         };
     Value chosen;
     try {
@@ -156,7 +160,12 @@ public final class QuorumRefs implements Refs {
     } catch (VarveException e) {
       throw proposed.isEmpty() ? e : new VarveException(ErrorCode.UNKNOWN_OUTCOME, e.getMessage());
     }
-    if (!proposed.isEmpty() && chosen.version() - expectedVersion > chosen.lineage().length) {
+    boolean won = Arrays.stream(chosen.lineage()).anyMatch(proposed::contains);
+    // A version may have been skipped, so the numbers alone need not show how far back it is.
+    if (!proposed.isEmpty()
+        && !won
+        && Arrays.stream(chosen.lineage()).noneMatch(replaced::contains)
+        && chosen.version() - expectedVersion > chosen.lineage().length) {
       throw new VarveException(
           ErrorCode.UNKNOWN_OUTCOME, name + " has changed too often to tell who changed it first");
     }
@@ -166,7 +175,7 @@ public final class QuorumRefs implements Refs {
     } else {
       written.remove(name);
     }
-    return Arrays.stream(chosen.lineage()).anyMatch(proposed::contains);
+    return won;
   }
 
   /** Returns the value that was chosen. The change may be applied to several, one at a time. */

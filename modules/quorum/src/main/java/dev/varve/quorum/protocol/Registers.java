@@ -40,9 +40,13 @@ public final class Registers {
     }
 
     public Value next(long id, byte[] content) {
+      return next(id, content, 0);
+    }
+
+    public Value next(long id, byte[] content, long leastVersion) {
       long[] ids =
           LongStream.concat(LongStream.of(id), Arrays.stream(lineage)).limit(REMEMBERED).toArray();
-      return new Value(version + 1, ids, content);
+      return new Value(Math.max(version + 1, leastVersion), ids, content);
     }
 
     /** Returns how many versions back an id is in the lineage, or -1 if it is not there. */

@@ -43,8 +43,19 @@ public record AccessList(
 
   public static final AccessList EMPTY = new AccessList(List.of(), List.of(), List.of());
 
+  static final long VERSIONS_A_GENERATION = 1_000_000;
+
   private static final int FORMAT = 1;
   private static final Codec<AccessList> CODEC = Codec.of(AccessList.class);
+
+  /**
+   * Returns the least version that a log group gives the list. Each generation has its own range,
+   * so a change outranks every version that only an earlier group's old disks had.
+   */
+  public static long leastVersion(long generation) {
+    return Math.min(
+        generation * VERSIONS_A_GENERATION, (1L << Integer.SIZE) - VERSIONS_A_GENERATION);
+  }
 
   public static AccessList of(RefReader.Ref ref) {
     if (ref.version() == 0) {

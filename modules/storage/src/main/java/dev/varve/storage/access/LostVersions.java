@@ -10,20 +10,21 @@ import dev.varve.storage.tail.TailProtocol;
 import java.util.Collections;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
  * Counts the versions of the access list that a node has heard of, and that only a former log group
- * had. An {@link AccessVersion} never goes back, so the present list is numbered on from them.
- * Thread-safe.
+ * had. An {@link AccessVersion} never goes back, so the present list is numbered on from them,
+ * until its next change {@linkplain AccessList#leastVersion skips} past them. Thread-safe.
  */
 final class LostVersions {
   private static final TailProtocol.Peek LIST = new TailProtocol.Peek(AccessList.REF);
 
   private final Host host;
   private final GroupView view;
-  private final AtomicLong count = new AtomicLong();
+
+  /** By the range of versions that the list was in. Other nodes need not have counted alike. */
+  private final Map<Long, Long> counts = new ConcurrentHashMap<>();
 
   LostVersions(Host host, Cluster cluster) {
     this.host = host;
@@ -32,7 +33,11 @@ final class LostVersions {
 
   /** Returns the access version that a version of the ref stands for. */
   long accessVersion(long recoveries, long refVersion) {
-    return plain(recoveries, refVersion) + count.get();
+    return plain(recoveries, refVersion) + counts.getOrDefault(range(recoveries, refVersion), 0L);
+  }
+
+  private static long range(long recoveries, long refVersion) {
+    return plain(recoveries, refVersion / AccessList.VERSIONS_A_GENERATION);
   }
 
   private static long plain(long recoveries, long refVersion) {
@@ -63,7 +68,8 @@ final class LostVersions {
               settled.put(member.name(), ref.version());
               if (group.isQuorum(settled::containsKey)) {
                 long newest = Math.max(Collections.max(settled.values()), own.getAsLong());
-                count.accumulateAndGet(heard - plain(group.recoveries(), newest), Math::max);
+                long lost = Math.max(0, heard - plain(group.recoveries(), newest));
+                counts.merge(range(group.recoveries(), newest), lost, Math::max);
               }
             }
           });
