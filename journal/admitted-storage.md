@@ -14,6 +14,16 @@ A model listed the shortfalls that the manual and the journal of 0.5.0 stated. T
 | H16 | With many idents, a new indexer needs old runs | Fixed: [C252](bugs/C252-a-large-schema-needs-old-runs.md) |
 | H19 | Nine failures have no proved cause | Neither fixed nor disproved. [None was reproduced](unexplained-failures.md), and this round did not try again. [C184](bugs/C184-repairs-starve.md) could explain the wait for storage, but no log shows that |
 
+## What 0.7.0's journal admitted
+
+These were judged by reading, and nothing was run.
+
+| Shortfall | Outcome |
+| --- | --- |
+| A salvage forgets forks that no catalog or memo has ([L49](bugs/L49-salvage-of-a-damaged-journal.md)) | No fix exists for stored data. A fork's lost dates are recorded nowhere else, since segments' names show only that an era began. The salvage says so, and `restore` refuses if later ids show a forgotten recovery |
+| A node that is lost within 2 s of an import's end brings the database back importing ([W254](bugs/W254-salvage-ends-an-import.md)) | No bug. Every journal is then lost, and the end of the import with them, like any last change. The salvage says that it ends there, and `import --finish` can be run again |
+| Checks read the cache for Btrfs's inline files, mapped pages and perhaps ZFS ([L61](bugs/L61-direct-reads-from-the-cache.md)) | Not fixed. No call passes those caches. What is left to try is to pad every small file past 4 KiB, which changes the format of each and mends only Btrfs |
+
 ## Leads that got no number
 
 - `BlockServer.awaitRoom` holds a disk thread, for at most 2 s and only for a block of 2 MiB or more. This rests on reading, and is not changed.

@@ -31,7 +31,7 @@ Each took 12 to 23 minutes. Every one found something, and 20 of the 41 finds we
 
 Most of those came from a new refusal or limit that was wider than its cause. The kinds' tests drew bad inputs well, and ordinary ones too narrowly.
 
-One more model tried the fixes of those finds for 20 minutes, and found L80 and W396 to W398, which are open. It did not run the second fixes of admission, or most of erasure's.
+One more model tried the fixes of those finds for 20 minutes, and found L80 and W396 to W398. It did not run the second fixes of admission, or most of erasure's.
 
 ## Changed tests
 
@@ -51,13 +51,14 @@ These were read in the code or seen once, and have no test. Those that could los
 
 **Storage**
 
-- A restore that is killed just after it has made the catalog, and is run again after the old cluster has refused more keys, may lose those refusals (`Restore.finishedEarlier`).
-- Adding a folder shortened a salvage twice, since the journal of a member that missed a change is dropped whole. `StoppedLog.peek` may take a value that was accepted and not chosen.
-- `OldCluster` takes the old folders' tokens, but not their revocations.
-- `credentials NAME` from two copies of a directory makes two certificates, and `--revoke` knows one. A drill with `--credentials-from` makes nodes' certificates that production accepts.
-- `ClusterDir.set` takes no lock, so two `member replace` at once could lose a mark.
-- `JoinCheck` advises `--as-of` the indexed t, which is 0 for a salvage with no index. `verify` says "Sound" when it has skipped the unique values.
-- A restore that 0.7.0 began from a backup with unlisted log would be refused by this release.
+- A salvage can end earlier when a folder is added, since the journal of a member that missed a change is dropped whole. It names that journal, and how to read it. To follow it would risk a former group's history.
+- A restore that 0.7.0 began from a backup with unlisted log is refused by this release, by reading. That loses nothing: the backup is untouched, and the message says to restore into a new directory.
+
+Five leads were reproduced and fixed: [L81](bugs/L81-stopped-disks-give-a-value-that-lost.md), [L82](bugs/L82-second-restore-leaves-out-refusals.md), [S123](bugs/S123-old-folders-revocations-dropped.md), [S124](bugs/S124-two-certificates-of-one-name.md) and [C436](bugs/C436-settings-made-at-once.md).
+`JoinCheck` now also names the `--as-of` that takes everything. Two are no bugs, by reading:
+
+- Production accepts the certificates of a drill with `--credentials-from`. That option keeps the authority, and copies its key into the drill's directory.
+- `verify` says "Sound" beside its note that it skipped the unique values. That check finds constraints that 0.6.0 did not keep, and no damage.
 
 **Clients**
 
@@ -83,9 +84,10 @@ These were read in the code or seen once, and have no test. Those that could los
 
 **Erasure**
 
-- Restoring an old key store of 0.7.0 brings back its longer grace.
-- The first `find` after the upgrade reads every sealed value, saves no progress, and fails other threads meanwhile.
-- If a `seal/*` attribute was renamed under 0.7.0, every step may fail. One subject whose step cannot be written again stops a whole sweep.
+- The first `find` after the upgrade reads every sealed value, unless the upgrade's sweep has, and saves no progress. Other threads now wait while it gets on.
+
+Two leads were fixed: [C437](bugs/C437-renamed-attribute-of-steps.md) and [C438](bugs/C438-one-step-stops-a-sweep.md).
+Restoring an old key store of 0.7.0 does bring back its longer grace, until `init` is run. That is no bug: those graces have no dates, so nothing tells which came later, and taking the shorter could destroy a key early.
 
 **The writer**
 

@@ -147,7 +147,10 @@ public final class CanLose implements Callable<Integer> {
     if (others.isEmpty()) {
       return List.of("no other " + role.label() + " is up, with credentials that hold");
     }
-    return role == Role.INDEXER || Successors.reachLog(dir, host, others, PATIENCE)
+    if (role == Role.INDEXER) {
+      return Successors.stuckIndexers(dir, host, others);
+    }
+    return Successors.reachLog(dir, host, others, PATIENCE)
         ? List.of()
         : List.of("no other transactor has read the log to its end");
   }
