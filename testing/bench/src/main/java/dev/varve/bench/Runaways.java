@@ -2,7 +2,7 @@ package dev.varve.bench;
 
 import dev.varve.api.Basis;
 import dev.varve.model.VarveException;
-import java.util.List;
+import java.util.Collections;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -19,7 +19,6 @@ import java.util.stream.IntStream;
 final class Runaways implements AutoCloseable {
   private static final String PAIRS =
       "[(count ?n) ?k] [(range ?k 99999) [?a ...]] [(range 99999) [?b ...]]";
-  private static final List<Integer> MANY = IntStream.range(0, 100_000).boxed().toList();
 
   private enum Kind {
     SPIN("[:find ?a :in $ ?n :where " + PAIRS + " [(+ ?a ?b) ?c] [(neg? ?c)]]", ""),
@@ -27,7 +26,8 @@ final class Runaways implements AutoCloseable {
     SORT("[:find ?a ?b :in $ ?n :where " + PAIRS + " :order-by [?b :desc] :limit 50000]", ""),
     AGGREGATE("[:find (median ?c) :with ?a :in $ ?n :where " + PAIRS + " [(* ?a ?b) ?c]]", ""),
     HUGE_ARGUMENTS(
-        "[:find ?a ?b :in $ [[?a ...] [?b ...]] :where [(= ?a -1)]]", List.of(MANY, MANY)),
+        "[:find ?a ?b :in $ [[?a ...] [?b ...]] :where [(= ?a -1)]]",
+        Collections.nCopies(2, IntStream.range(0, 100_000).boxed().toList())),
     WIDE_FUNCTION(
         "[:find ?a :in $ ?n :where "
             + PAIRS
