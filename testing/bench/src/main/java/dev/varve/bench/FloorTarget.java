@@ -4,7 +4,6 @@ import dev.varve.api.Basis;
 import dev.varve.api.HistoryRequest;
 import dev.varve.api.PeerStatus;
 import dev.varve.bench.floor.Facts;
-import dev.varve.bench.floor.FloorNode;
 import dev.varve.bench.floor.Link;
 import dev.varve.bench.floor.Pool;
 import dev.varve.bench.floor.RelayChoice;
@@ -52,8 +51,7 @@ final class FloorTarget implements Target {
 
   @Override
   public TxResult transact(Tx tx) {
-    byte[] t = servers.writer().call(Link.Verb.COMMIT, 0, new byte[FloorNode.TRANSACTION_BYTES]);
-    return new TxResult(ByteBuffer.wrap(t).getLong(), Instants.toMicros(Instant.now()), Map.of());
+    return new TxResult(servers.commits().commit(), Instants.toMicros(Instant.now()), Map.of());
   }
 
   @Override

@@ -27,11 +27,11 @@ public final class Facts {
 
   /**
    * Returns the size of a fact at which a read brings as much as Varve's does. That was 4.0 KB from
-   * 115 million facts and 8.3 from 5 billion, and is taken to grow with the logarithm between.
+   * 115 million facts and 6.0 from 5 billion, and is taken to grow with the logarithm between.
    */
   public static int bytesEach(long storedFacts) {
     double size = Math.log(storedFacts / 115e6) / Math.log(5e9 / 115e6);
-    return Math.clamp(Math.round(6.8 + 7.6 * size), 7, MOST_FACT_BYTES);
+    return Math.clamp(Math.round(6.8 + 3.6 * size), 7, MOST_FACT_BYTES);
   }
 
   /** Returns a copy of a claim. */

@@ -7,9 +7,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 
@@ -54,8 +57,8 @@ public sealed interface FloorNode {
   final class Writer implements FloorNode {
     private static final int LARGEST_BATCH = 4096;
 
-    private final Semaphore waiting = new Semaphore(0);
-    private final AtomicLong lastT = new AtomicLong();
+    private final BlockingQueue<Link> waiting = new LinkedBlockingQueue<>();
+    private final Executor replies = Executors.newSingleThreadExecutor();
     private final Progress saved = new Progress();
 
     public Writer(Servers servers) {
@@ -63,36 +66,60 @@ public sealed interface FloorNode {
       Pool other = servers.storage().get(1 % servers.storage().size());
       Thread.ofPlatform()
           .start(() -> {
-            for (long t = 0; ; ) {
-              waiting.acquireUninterruptibly();
-              int count = 1 + waiting.drainPermits();
-              byte[] group = new byte[count * TRANSACTION_BYTES];
-              try {
-                Link first = one.begin(Link.Verb.APPEND, t, group, Pool.LIMIT_MS);
-                other.finish(other.begin(Link.Verb.APPEND, t, group, Pool.LIMIT_MS));
-                one.finish(first);
-                t += count;
+            try {
+              for (long t = 0; ; ) {
+                List<Link> group = new ArrayList<>(List.of(waiting.take()));
+                waiting.drainTo(group, LARGEST_BATCH);
+                save(one, other, new byte[group.size() * TRANSACTION_BYTES]);
+                long before = t;
+                replies.execute(() -> acknowledge(group, before));
+                t += group.size();
                 saved.reach(t);
-              } catch (IOException _) {
-                waiting.release(count);
-                LockSupport.parkNanos(100_000_000);
               }
+            } catch (InterruptedException _) {
+              // Nothing interrupts it.
             }
           });
     }
 
+    /** Takes a transaction, whose t goes back on its link once it is saved. */
+    void commit(Link from) {
+      waiting.add(from);
+    }
+
+    /** Gives the feed. */
     @Override
     public byte[] answer(Link.Verb verb, long number, byte[] bytes)
         throws IOException, InterruptedException {
-      if (verb == Link.Verb.FEED) {
-        long t = saved.await(number + 1);
-        int count = (int) Math.min(t - number, LARGEST_BATCH);
-        return ByteBuffer.allocate(count * TRANSACTION_BYTES).putLong(t).array();
+      long t = saved.await(number + 1);
+      int count = (int) Math.min(t - number, LARGEST_BATCH);
+      return ByteBuffer.allocate(count * TRANSACTION_BYTES).putLong(t).array();
+    }
+
+    private static void save(Pool one, Pool other, byte[] group) {
+      while (true) {
+        try {
+          Link first = one.begin(Link.Verb.APPEND, 0, group, Pool.LIMIT_MS);
+          try {
+            other.finish(other.begin(Link.Verb.APPEND, 0, group, Pool.LIMIT_MS));
+          } finally {
+            one.finish(first);
+          }
+          return;
+        } catch (IOException _) {
+          LockSupport.parkNanos(100_000_000);
+        }
       }
-      long t = lastT.incrementAndGet();
-      waiting.release();
-      saved.await(t);
-      return ByteBuffer.allocate(8).putLong(t).array();
+    }
+
+    private static void acknowledge(List<Link> group, long before) {
+      for (int i = 0; i < group.size(); i++) {
+        try {
+          group.get(i).reply(ByteBuffer.allocate(8).putLong(before + i + 1).array());
+        } catch (IOException _) {
+          // That peer has gone.
+        }
+      }
     }
   }
 

@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * One connection, which carries one call at a time.
+ * One connection, which carries one call at a time, or any number of commits.
  *
  * <pre>
  * request = verb number length bytes
@@ -54,7 +54,17 @@ public final class Link implements AutoCloseable {
   }
 
   void answerNext(FloorNode node) throws IOException, InterruptedException {
-    byte[] reply = node.answer(VERBS.get(in.readByte()), in.readLong(), receive());
+    Verb verb = VERBS.get(in.readByte());
+    long number = in.readLong();
+    byte[] bytes = receive();
+    if (verb == Verb.COMMIT && node instanceof FloorNode.Writer writer) {
+      writer.commit(this);
+    } else {
+      reply(node.answer(verb, number, bytes));
+    }
+  }
+
+  void reply(byte[] reply) throws IOException {
     send(ByteBuffer.allocate(4 + reply.length), reply);
   }
 

@@ -4,13 +4,13 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 
 /** Blocking calls to one node on the caller's own thread, over kept connections. Thread-safe. */
 public final class Pool {
@@ -61,12 +61,26 @@ public final class Pool {
   Link begin(Link.Verb verb, long number, byte[] bytes, int limitMs) throws IOException {
     Link link = idle.pollFirst();
     if (link == null) {
-      Socket socket = tls.getSocketFactory().createSocket();
-      socket.connect(address, limitMs);
-      link = new Link(socket);
+      link = connect(limitMs);
     }
     link.ask(verb, number, bytes, limitMs);
     return link;
+  }
+
+  /** Returns a new connection, whose reads have no limit yet. */
+  Link connect(int limitMs) throws IOException {
+    SSLSocket socket = (SSLSocket) tls.getSocketFactory().createSocket();
+    try {
+      socket.connect(address, limitMs);
+      Link link = new Link(socket);
+      socket.setSoTimeout(limitMs);
+      socket.startHandshake();
+      socket.setSoTimeout(0);
+      return link;
+    } catch (IOException e) {
+      socket.close();
+      throw e;
+    }
   }
 
   byte[] finish(Link link) throws IOException {

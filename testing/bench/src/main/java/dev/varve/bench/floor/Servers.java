@@ -14,7 +14,8 @@ import javax.net.ssl.SSLServerSocket;
 import javax.net.ssl.TrustManagerFactory;
 
 /** The floor's nodes, as one of its processes reaches them. */
-public record Servers(SSLContext tls, List<Pool> storage, Pool writer, List<Pool> relays) {
+public record Servers(
+    SSLContext tls, List<Pool> storage, Pool writer, Commits commits, List<Pool> relays) {
   /** Takes a real cluster's credentials. */
   public static Servers of(
       Path pem,
@@ -22,10 +23,12 @@ public record Servers(SSLContext tls, List<Pool> storage, Pool writer, List<Pool
       InetSocketAddress writer,
       List<InetSocketAddress> relays) {
     SSLContext tls = tls(Credentials.load(pem));
+    Pool writing = new Pool(tls, writer);
     return new Servers(
         tls,
         storage.stream().map(address -> new Pool(tls, address)).toList(),
-        new Pool(tls, writer),
+        writing,
+        new Commits(writing),
         relays.stream().map(address -> new Pool(tls, address)).toList());
   }
 
