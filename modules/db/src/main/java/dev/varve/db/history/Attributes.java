@@ -19,6 +19,7 @@ public final class Attributes implements Holdings {
   private static final int LEAST_REF_BYTES = 7;
 
   private final long t;
+  private final Decoder decoder = new Decoder();
 
   /** The first of a chain of walkers, of which an entity uses one for each layer that has it. */
   private Layer.@Nullable Groups oldest;
@@ -91,8 +92,18 @@ public final class Attributes implements Holdings {
       List<Object> values = values(attribute, 0, 1);
       return values.isEmpty() ? null : values.getFirst();
     }
+    return lastValue();
+  }
+
+  /** As {@link #value}, for an attribute that has never been many-valued. */
+  public @Nullable Object lastValue() {
     Layer.Groups last = seekLast();
-    return last == null ? null : last.value();
+    return last == null ? null : last.value(decoder);
+  }
+
+  /** Returns the heap that the value from {@link #lastValue} takes. */
+  public int lastHeapBytes() {
+    return decoder.heapBytes;
   }
 
   @Override
@@ -135,7 +146,7 @@ public final class Attributes implements Holdings {
       return;
     }
     Layer.Groups last = seekLast();
-    Object value = last == null ? null : last.value();
+    Object value = last == null ? null : last.value(decoder);
     if (last != null && value != null) {
       out.add(last.datom(value));
     }

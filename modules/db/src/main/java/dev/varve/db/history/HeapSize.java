@@ -16,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 public final class HeapSize {
   public static final int DATOM_BYTES = 44;
 
+  static final int LONG_BYTES = 16;
+
+  /** What any other value of a fixed size takes. */
+  static final int SMALL_BYTES = 40;
+
   private HeapSize() {}
 
   /** Estimates the heap that a datom takes, with its value and its place in a list. */
@@ -27,24 +32,32 @@ public final class HeapSize {
   public static int ofValue(@Nullable Object value) {
     // A pull asks about every value, and these tests are cheaper than the switch.
     if (value instanceof String text) {
-      return 40 + 2 * text.length();
+      return ofText(text);
     }
     if (value instanceof Long) {
-      return 16;
+      return LONG_BYTES;
     }
     if (value instanceof Instant) {
-      return 40;
+      return SMALL_BYTES;
     }
     if (value instanceof BigDecimal number) {
       // Up to 18 digits fit the object itself.
-      return number.precision() <= 18 ? 40 : 96 + number.precision() / 2;
+      return number.precision() <= 18 ? SMALL_BYTES : 96 + number.precision() / 2;
     }
     if (value instanceof Keyword keyword) {
-      return 64 + keyword.text().length();
+      return ofKeyword(keyword);
     }
     return value == null
         ? 0
-        : value instanceof Boolean || value instanceof UUID ? 40 : rareBytes(value);
+        : value instanceof Boolean || value instanceof UUID ? SMALL_BYTES : rareBytes(value);
+  }
+
+  static int ofText(String text) {
+    return 40 + 2 * text.length();
+  }
+
+  static int ofKeyword(Keyword keyword) {
+    return 64 + keyword.text().length();
   }
 
   private static int rareBytes(Object value) {
@@ -55,7 +68,7 @@ public final class HeapSize {
       case Symbol symbol -> 64 + symbol.text().length();
       case BigInteger number -> 56 + number.bitLength() / 8;
       case List<?> tuple -> 96 + tuple.stream().mapToInt(HeapSize::ofValue).sum();
-      default -> 40;
+      default -> SMALL_BYTES;
     };
   }
 

@@ -276,6 +276,7 @@ public final class Layer {
     private long base;
 
     private Layer layer = UNOPENED;
+    private byte[] bytes = UNOPENED.bytes;
     private ByteReader in = UNREAD;
     private int entityEnd;
     private int start;
@@ -291,6 +292,8 @@ public final class Layer {
     /** The stamp of the entry that {@link #seekLast} found. */
     private long stamp;
 
+    private int valueStart;
+
     Groups(@Nullable Groups older) {
       this.older = older;
     }
@@ -300,7 +303,8 @@ public final class Layer {
     Groups open(Layer opened, int place) {
       if (layer != opened) {
         layer = opened;
-        in = new ByteReader(layer.bytes);
+        bytes = layer.bytes;
+        in = new ByteReader(bytes);
       }
       e = layer.entities[place];
       base = in.moveTo(layer.starts[place]).readVarLong();
@@ -317,13 +321,14 @@ public final class Layer {
         return;
       }
       start = at;
-      byte[] bytes = in.buffer();
-      int head = bytes[at + 2];
-      if (bytes[at] < 0 && (bytes[at + 1] | head) >= 0) {
-        // Nearly always, an attribute takes two bytes and a length one.
-        a = (bytes[at] & 0x7F) | (bytes[at + 1] << 7);
-        bodyStart = at + 3;
-      } else {
+      // Each takes one byte or two, or else comes out negative.
+      int id = bytes[at++];
+      id = id >= 0 ? id : (id & 0x7F) | (bytes[at++] << 7);
+      int head = bytes[at++];
+      head = head >= 0 ? head : (head & 0x7F) | (bytes[at++] << 7);
+      a = id;
+      bodyStart = at;
+      if ((id | head) < 0) {
         head = readLongHead();
       }
       revised = (head & 1) != 0;
@@ -384,15 +389,25 @@ public final class Layer {
 
     /** Returns the size of the value of the entry that was found. */
     int valueBytes() {
-      int valueStart = in.position();
-      ValueCodec.skip(in);
+      ValueCodec.skip(in.moveTo(valueStart));
       return in.position() - valueStart;
     }
 
     /** Finds this attribute's last entry up to t, and tells whether there is one. */
     boolean seekLast(long t) {
-      in.moveTo(revised ? open() : bodyStart);
+      int sinceBase = bytes[bodyStart];
+      if (revised || sinceBase < 0) {
+        return seekFar(t);
+      }
+      stamp = base + sinceBase;
+      valueStart = bodyStart + 1;
+      return stamp >>> 1 <= t;
+    }
+
+    private boolean seekFar(long t) {
+      in.moveTo(open());
       stamp = readStamp();
+      valueStart = in.position();
       return stamp >>> 1 <= t || (revised && seekEarlier(t));
     }
 
@@ -402,8 +417,8 @@ public final class Layer {
     }
 
     /** Returns the value of the entry that was found, or null if that is a retraction. */
-    @Nullable Object value() {
-      return (stamp & 1) == 0 ? null : ValueCodec.read(in);
+    @Nullable Object value(Decoder decoder) {
+      return (stamp & 1) == 0 ? null : decoder.read(in, valueStart);
     }
 
     Datom datom(Object value) {
@@ -504,13 +519,12 @@ public final class Layer {
     /** The last entry is after t, so the walk ends within the group. */
     private boolean seekEarlier(long t) {
       moveToMark(markUpTo(t));
-      int valueStart = -1;
+      valueStart = -1;
       for (long next = readStamp(); next >>> 1 <= t; next = readStamp()) {
         stamp = next;
         valueStart = in.position();
         ValueCodec.skip(in);
       }
-      in.moveTo(Math.max(0, valueStart));
       return valueStart >= 0;
     }
 

@@ -83,6 +83,11 @@ public final class PullPattern {
     /** Those of what a wildcard reads, whose key is not used. */
     static final Options NONE = new Options(ID, 0, Integer.MAX_VALUE, null, null);
 
+    /** Tells whether {@link #complete} returns whatever it is given. */
+    boolean keepsValue() {
+      return fallback == null && transform == null;
+    }
+
     /** As in Datomic, a default is not transformed, and stands in for what a transform drops. */
     @Nullable Object complete(@Nullable Object value) {
       Object transformed = transform == null ? value : transform.apply(value);

@@ -11,7 +11,9 @@ import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -34,6 +36,7 @@ final class PullPlan {
   final boolean wildcard;
   final Step[] steps;
   final RowShape shape;
+  final PlainNames plainNames;
 
   /** Reads no attribute, and leads to this plan. */
   final Step toRoot = new Step(NO_SELECTION, null, false, this, -1);
@@ -109,6 +112,7 @@ final class PullPlan {
   private PullPlan(boolean wildcard, Step[] steps, Schema schema) {
     this.wildcard = wildcard;
     this.steps = steps;
+    this.plainNames = PlainNames.of(schema);
     List<Keyword> keys = new ArrayList<>();
     List<Keyword> names = new ArrayList<>();
     TreeSet<Integer> read = new TreeSet<>();
@@ -168,21 +172,12 @@ final class PullPlan {
     // Every database shares its first schema, and each has names of its own after that.
     if (known == null || known.schema.get() != schema || schema == Schema.BUILT_IN) {
       List<Keyword> laterNames = new ArrayList<>(0);
-      PullPlan plan = plan(pattern, schema, db, laterNames);
+      PullPlan plan = new Resolver(schema, db, laterNames).plan(pattern);
       pattern.resolved[slot] = new Resolved(new WeakReference<>(schema), plan, laterNames);
       return plan;
     }
     known.laterNames.forEach(name -> db.get().attribute(name));
     return known.plan;
-  }
-
-  private static PullPlan plan(
-      PullPattern pattern, Schema schema, Supplier<Db> db, List<Keyword> laterNames) {
-    Step[] steps = new Step[pattern.selections.size()];
-    for (int i = 0; i < steps.length; i++) {
-      steps[i] = step(pattern.selections.get(i), i, schema, db, laterNames);
-    }
-    return new PullPlan(pattern.wildcard, steps, schema);
   }
 
   /** Tells whether a wildcard may give a key. It leaves the selected attributes to their steps. */
@@ -192,58 +187,79 @@ final class PullPlan {
         || (named != null && Arrays.binarySearch(selected, named.id()) < 0);
   }
 
-  private static Step step(
-      PullPattern.Selection selection,
-      int place,
-      Schema schema,
-      Supplier<Db> db,
-      List<Keyword> laterNames) {
-    Keyword name = selection.name();
-    if (name.equals(PullPattern.ID)) {
-      return new Step(selection, null, false, null, place);
+  private static final class Resolver {
+    private final Schema schema;
+    private final Supplier<Db> db;
+    private final List<Keyword> laterNames;
+
+    /** Those that only name single values. An entity that two of them reach is then read once. */
+    private final Map<RowShape, PullPlan> alike = new HashMap<>();
+
+    Resolver(Schema schema, Supplier<Db> db, List<Keyword> laterNames) {
+      this.schema = schema;
+      this.db = db;
+      this.laterNames = laterNames;
     }
-    String text = name.text();
-    int local = text.indexOf('/') + 1;
-    boolean reverse = text.startsWith("_", local) && schema.attribute(name) == null;
-    Keyword forwards =
-        reverse ? new Keyword(text.substring(0, local) + text.substring(local + 1)) : name;
-    Attribute attribute = schema.attribute(forwards);
-    if (attribute == null) {
-      laterNames.add(forwards);
-      try {
-        attribute = db.get().attribute(forwards);
-      } catch (VarveException e) {
-        throw new VarveException(e.code(), selection.place() + ": " + e.getMessage(), e);
+
+    PullPlan plan(PullPattern pattern) {
+      Step[] steps = new Step[pattern.selections.size()];
+      boolean isBare = true;
+      for (int i = 0; i < steps.length; i++) {
+        steps[i] = step(pattern.selections.get(i), i);
+        isBare &= steps[i].recursion == 0 && steps[i].options.keepsValue();
       }
+      PullPlan plan = new PullPlan(pattern.wildcard, steps, schema);
+      return isBare && plan.isFlat ? alike.computeIfAbsent(plan.shape, unused -> plan) : plan;
     }
-    PullPattern nested = selection.pattern();
-    if (attribute != null
-        && !attribute.isRef()
-        && (reverse || nested != null || selection.recursion() > 0)) {
-      throw VarveException.invalid(
-          selection.place()
-              + ": "
-              + attribute.ident()
-              + " is of type "
-              + attribute.type().label()
-              + ", and only a ref can be followed");
+
+    private Step step(PullPattern.Selection selection, int place) {
+      Keyword name = selection.name();
+      if (name.equals(PullPattern.ID)) {
+        return new Step(selection, null, false, null, place);
+      }
+      String text = name.text();
+      int local = text.indexOf('/') + 1;
+      boolean reverse = text.startsWith("_", local) && schema.attribute(name) == null;
+      Keyword forwards =
+          reverse ? new Keyword(text.substring(0, local) + text.substring(local + 1)) : name;
+      Attribute attribute = schema.attribute(forwards);
+      if (attribute == null) {
+        laterNames.add(forwards);
+        try {
+          attribute = db.get().attribute(forwards);
+        } catch (VarveException e) {
+          throw new VarveException(e.code(), selection.place() + ": " + e.getMessage(), e);
+        }
+      }
+      PullPattern nested = selection.pattern();
+      if (attribute != null
+          && !attribute.isRef()
+          && (reverse || nested != null || selection.recursion() > 0)) {
+        throw VarveException.invalid(
+            selection.place()
+                + ": "
+                + attribute.ident()
+                + " is of type "
+                + attribute.type().label()
+                + ", and only a ref can be followed");
+      }
+      PullPattern.Transform transform = selection.options().transform();
+      if (attribute != null
+          && transform != null
+          && transform != PullPattern.Transform.STR
+          && (attribute.many() || !NAMES.contains(attribute.type()))) {
+        throw VarveException.invalid(
+            selection.place()
+                + ": only str transforms "
+                + attribute.ident()
+                + ", which is not one text, keyword or symbol");
+      }
+      return new Step(
+          attribute == null ? selection : selection.forValuesOf(attribute.type()),
+          attribute,
+          reverse,
+          nested == null ? null : plan(nested),
+          place);
     }
-    PullPattern.Transform transform = selection.options().transform();
-    if (attribute != null
-        && transform != null
-        && transform != PullPattern.Transform.STR
-        && (attribute.many() || !NAMES.contains(attribute.type()))) {
-      throw VarveException.invalid(
-          selection.place()
-              + ": only str transforms "
-              + attribute.ident()
-              + ", which is not one text, keyword or symbol");
-    }
-    return new Step(
-        attribute == null ? selection : selection.forValuesOf(attribute.type()),
-        attribute,
-        reverse,
-        nested == null ? null : plan(nested, schema, db, laterNames),
-        place);
   }
 }

@@ -70,6 +70,9 @@ final class Walker {
   /** For each row that is being built, innermost last: its steps' values, and then its pairs. */
   private @Nullable Object[] stack = new Object[96];
 
+  /** Those of the root's plan, since {@link PullPlan#EVERYTHING} serves for every schema. */
+  private PlainNames plainNames = PullPlan.EVERYTHING.plainNames;
+
   private int top;
   private long usedBytes;
   private long takenBytes;
@@ -120,7 +123,9 @@ final class Walker {
 
   private PullPlan plan(PullPattern pattern) {
     PullPlan kept = PullPlan.kept(pattern, schema);
-    return kept != null ? kept : PullPlan.resolve(pattern, schema, () -> engine().db());
+    PullPlan plan = kept != null ? kept : PullPlan.resolve(pattern, schema, () -> engine().db());
+    plainNames = plan.plainNames;
+    return plan;
   }
 
   private Engine engine() {
@@ -180,28 +185,35 @@ final class Walker {
     BitSet shown = shownEverywhere;
     Step[] forward = plan.forward;
     int next = 0;
+    int selected = forward[0].a;
+    Attributes cursor = plan.wildcard && facts instanceof Attributes layers ? layers : null;
     for (int a; (a = facts.next()) <= plan.lastAttribute; ) {
-      while (forward[next].a < a) {
-        next++;
+      while (selected < a) {
+        selected = forward[++next].a;
       }
-      Attribute attribute = plan.wildcard || forward[next].a == a ? schema.attribute(a) : null;
+      Keyword name = plainNames.get(a);
+      if (name != null && selected != a && cursor != null && (rights == null || shown.get(a))) {
+        Object value = cursor.lastValue();
+        if (value != null) {
+          exists = true;
+          charge(PAIR_BYTES + cursor.lastHeapBytes());
+          push(name, value);
+        }
+        continue;
+      }
+      Attribute attribute =
+          selected == a ? forward[next].attribute : plan.wildcard ? schema.attribute(a) : null;
       if (attribute == null) {
         continue;
+      }
+      if (selected != a) {
+        plainNames.meet(attribute);
       }
       if (rights != null && !shown.get(a)) {
         shown = rights.readOf(e, a);
         if (!shown.get(a)) {
           continue;
         }
-      }
-      if (forward[next].a != a && !attribute.many() && !attribute.isRef()) {
-        Object value = facts.value(attribute);
-        if (value != null) {
-          exists = true;
-          charge(PAIR_BYTES + HeapSize.ofValue(value));
-          push(attribute.ident(), value);
-        }
-        continue;
       }
       do {
         Step step = forward[next].a == a ? forward[next++] : null;
@@ -212,7 +224,8 @@ final class Walker {
         } else if (value != null) {
           push(attribute.ident(), value);
         }
-      } while (forward[next].a == a);
+        selected = forward[next].a;
+      } while (selected == a);
     }
 
     for (Step step : plan.steps) {
@@ -277,18 +290,19 @@ final class Walker {
     if (plan == null) {
       return new Row(null, PullPattern.ID, id);
     }
-    Trail trail = parent.down(id, plan, step);
-    if (plan.readsRefs && !engine().hasRefs(trail)) {
-      return hole(trail);
-    }
     boolean isKin = Ids.family(e) == Ids.family(parent.e);
     int slot = BitMixer.mixPhi(e + plan.mark) & (SHARED_ROWS - 1);
-    Shared known = isKin || trail.depth == 0 ? null : shared[slot];
+    boolean isShared = plan.isFlat && !isKin && parent.depth >= 0 && parent.depth < Pull.MAX_DEPTH;
+    Shared known = isShared ? shared[slot] : null;
     Row row;
     if (known != null && known.e == e && known.plan == plan) {
       charge(known.bytes);
       row = known.row;
     } else {
+      Trail trail = parent.down(id, plan, step);
+      if (plan.readsRefs && !engine().hasRefs(trail)) {
+        return hole(trail);
+      }
       Attributes cursor = cursor(trail.depth);
       isKin = isKin && cursor.open(near, e);
       History history = isKin ? near : elsewhere(trail, cursor);
@@ -300,7 +314,7 @@ final class Walker {
       if (row == null || trail.depth == 0) {
         return row;
       }
-      if (plan.isFlat && !isKin) {
+      if (isShared) {
         shared[slot] = new Shared(e, plan, row, usedBytes - bytesBefore);
       }
     }
