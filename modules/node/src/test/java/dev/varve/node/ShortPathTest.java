@@ -1,11 +1,13 @@
 package dev.varve.node;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Basis;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.model.Keyword;
+import dev.varve.model.TxRequest;
 import dev.varve.model.Viewer;
 import dev.varve.peer.Peer;
 import dev.varve.peer.PeerConfig;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A peer that hears of no changed keys reads claims that another peer changes. */
 class ShortPathTest {
@@ -123,6 +126,40 @@ class ShortPathTest {
       assertThat(shown(before)).isEqualTo("10 Ada Open");
       assertThat(shown(reader.db(Basis.NEWEST.asOf(then)))).isEqualTo("10 Ada Open");
     }
+  }
+
+  /** Whatever earlier reads have left of the numbers and their claims, fresh or stale. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void manyNumbersAreFetchedTogetherThoughEachHasBeenSeen(boolean writesSince) {
+    Database before = reader.db();
+    Instant then = instantOf(before);
+    List<List<String>> refs =
+        IntStream.range(0, 40).mapToObj(i -> List.of("claim/number", "N" + i)).toList();
+    write(refs.stream().map(ref -> "{:claim/number \"" + ref.getLast() + "\"}").collect(joining()));
+    List<Supplier<Database>> values =
+        List.of(
+            reader::db,
+            () -> before,
+            () -> reader.db(Basis.NEWEST.asOf(then)),
+            () -> reader.db().with(TxRequest.of(List.of())).after());
+    for (Supplier<Database> value : values) {
+      refs = refs.stream().map(this::renumbered).toList();
+      refs.forEach(ref -> assertThat(reader.db().pull(WHOLE, ref)).isNotNull());
+      if (writesSince) {
+        write("{:party/id 2}");
+      }
+      Database db = value.get();
+      double callsBefore = calls();
+      assertThat(db.pullMany("[:claim/number]", refs))
+          .allMatch(row -> (row == null) == (db.t() == before.t()));
+      assertThat(calls() - callsBefore).isLessThan(5);
+    }
+  }
+
+  private List<String> renumbered(List<String> ref) {
+    write("[:db/add [:claim/number \"%s\"] :claim/number \"%<s+\"]".formatted(ref.getLast()));
+    return List.of(ref.getFirst(), ref.getLast() + "+");
   }
 
   @Test

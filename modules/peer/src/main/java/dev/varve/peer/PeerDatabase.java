@@ -424,7 +424,7 @@ final class PeerDatabase implements Database {
           List<Scan> lookups = prefetches ? Lookups.scans(origin.db(), entities) : List.of();
           Db db = filtered(cut.db(shared.host(), entities.size() == 1 ? lookups : List.of()));
           if (entities.size() > 1) {
-            shared.host().await(origin.db().prefetch(lookups));
+            shared.host().await(whole(db).prefetch(lookups));
           }
           long[] ids = new long[entities.size()];
           for (int i = 0; i < ids.length; i++) {

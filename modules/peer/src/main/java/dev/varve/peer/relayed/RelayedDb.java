@@ -308,9 +308,11 @@ public final class RelayedDb implements Backend {
     return family == null ? null : family.holding(e, value, t, schema);
   }
 
+  /** Makes no call if the value's own history is at hand, since that decides. */
   @Override
   public @Nullable Datom fetchHolding(Key value, long t, Schema schema) {
-    if (!relays.usesRelay() || busy.isOn()) {
+    Held own = held(value, t);
+    if (!relays.usesRelay() || busy.isOn() || (own.coversT() >= t && !own.history().isGiant())) {
       return knownHolding(value, t, schema);
     }
     EntityRead read = start(value, true, t, Position.NEVER, false);
