@@ -125,17 +125,21 @@ public final class History {
 
   /** Reads {@link PackedLayers} that lie one after another, or the mark of a giant. */
   public static History unpack(byte[] packed) {
-    return read(new ByteReader(packed));
+    return read(new ByteReader(packed), false);
   }
 
-  /** As {@link #unpack}, for all that a reader has left. */
-  public static History read(ByteReader in) {
+  /** As {@link #unpack}, for all that a reader has left. It keeps the array, and copies nothing. */
+  public static History readInPlace(ByteReader in) {
+    return read(in, true);
+  }
+
+  private static History read(ByteReader in, boolean inPlace) {
     if (in.remaining() == 1) {
       return GIANT;
     }
     List<Layer> layers = new ArrayList<>();
     while (in.remaining() > 0) {
-      layers.add(Layer.read(in));
+      layers.add(Layer.read(in, inPlace));
     }
     return of(layers);
   }

@@ -75,8 +75,9 @@ public final class Layer {
         lastT);
   }
 
-  /** Reads one of {@link PackedLayers}. */
-  static Layer read(ByteReader head) {
+  /** Reads one of {@link PackedLayers}. In place, a plain one keeps the reader's whole array. */
+  @SuppressWarnings("ReferenceEquality")
+  static Layer read(ByteReader head, boolean inPlace) {
     long[] entities = new long[head.readLength()];
     int datoms = head.readVarInt();
     long firstT = head.readVarLong();
@@ -88,7 +89,11 @@ public final class Layer {
       entities[i] = e;
       starts[i + 1] = starts[i] + head.readVarInt();
     }
-    byte[] bytes = PackedLayers.body(head, starts[entities.length]);
+    byte[] bytes = PackedLayers.body(head, starts[entities.length], inPlace);
+    int offset = bytes == head.buffer() ? head.position() - starts[entities.length] : 0;
+    for (int i = 0; i < starts.length; i++) {
+      starts[i] += offset;
+    }
     return new Layer(entities, starts, bytes, datoms, firstT, lastT);
   }
 
@@ -169,7 +174,7 @@ public final class Layer {
 
   /** Joins this layer and one of later transactions. An entity of only one is copied whole. */
   public Layer merge(Layer later) {
-    Builder builder = new Builder(bytes.length + later.bytes.length + 16);
+    Builder builder = new Builder(bodyBytes() + later.bodyBytes() + 16);
     int i = 0;
     int j = 0;
     while (i < entities.length || j < later.entities.length) {
@@ -217,9 +222,9 @@ public final class Layer {
    * skip. These loads overlap, where each of a walk's has to wait for the one before.
    */
   void prefetch() {
-    if (bytes.length / entities.length <= MAX_PREFETCHED_ENTITY_BYTES) {
+    if (bodyBytes() / entities.length <= MAX_PREFETCHED_ENTITY_BYTES) {
       int sum = 0;
-      for (int at = 0; at < bytes.length; at += CACHE_LINE_BYTES) {
+      for (int at = starts[0], end = at + bodyBytes(); at < end; at += CACHE_LINE_BYTES) {
         sum += bytes[at];
       }
       if (sum == Integer.MIN_VALUE) {
@@ -239,12 +244,17 @@ public final class Layer {
   }
 
   public int heapBytes() {
-    return 104 + 12 * entities.length + bytes.length;
+    return 104 + 12 * entities.length + bodyBytes();
   }
 
   /** Returns the size of all its entities' bytes. */
   public int bodyBytes() {
-    return bytes.length;
+    return starts[entities.length] - starts[0];
+  }
+
+  /** Returns where they start in {@link #bytes}. */
+  int bodyStart() {
+    return starts[0];
   }
 
   /** Writes what {@link #ofEntity} takes, for the first entity. */

@@ -34,15 +34,15 @@ public final class PackedLayers {
   /** Writes a layer that is to be read once, and so is not worth compressing. */
   static void writePlain(Layer layer, ByteWriter out) {
     layer.writeHead(out);
-    out.writeByte(0).writeRaw(layer.bytes);
+    out.writeByte(0).writeRaw(layer.bytes, layer.bodyStart(), layer.bodyBytes());
   }
 
   /** Writes a layer, and tells whether it was compressed. If not, it ends with its own bytes. */
   public static boolean write(Layer layer, ByteWriter out) {
-    int length = layer.bytes.length;
+    int length = layer.bodyBytes();
     if (length >= LEAST_COMPRESSED_BYTES) {
       byte[] compressed = new byte[(int) Zstd.compressBound(length)];
-      int stored = compress(layer.bytes, compressed);
+      int stored = compress(layer, compressed);
       if (stored < length - length / 16) {
         layer.writeHead(out);
         out.writeVarLong(stored).writeRaw(compressed, 0, stored);
@@ -53,11 +53,12 @@ public final class PackedLayers {
     return false;
   }
 
-  private static int compress(byte[] body, byte[] into) {
+  private static int compress(Layer layer, byte[] into) {
     ZstdCompressCtx idle = COMPRESSORS.poll();
     ZstdCompressCtx context = idle != null ? idle : new ZstdCompressCtx().setLevel(LEVEL);
     try {
-      return context.compressByteArray(into, 0, into.length, body, 0, body.length);
+      return context.compressByteArray(
+          into, 0, into.length, layer.bytes, layer.bodyStart(), layer.bodyBytes());
     } finally {
       COMPRESSORS.add(context);
     }
@@ -83,9 +84,12 @@ public final class PackedLayers {
     return bytes;
   }
 
-  static byte[] body(ByteReader in, int length) {
+  static byte[] body(ByteReader in, int length, boolean inPlace) {
     int stored = in.readVarInt();
-    if (stored == 0) {
+    if (stored == 0 && inPlace) {
+      in.skip(length);
+      return in.buffer();
+    } else if (stored == 0) {
       return in.readRaw(length);
     }
     byte[] body = new byte[length];

@@ -34,7 +34,8 @@ final class Entries {
   /** The next entry of the bucket, or the next free one. */
   private static final int NEXT = 6;
 
-  private static final int FIELDS = 7;
+  private static final int KEY_ID = 7;
+  private static final int FIELDS = 8;
 
   /** For the bucket, the object's reference and the places in the store's queues. */
   private static final int OTHER_BYTES = 24;
@@ -102,6 +103,7 @@ final class Entries {
   int addFrom(Entries other, int from) {
     int id = add(other.hash(from), other.get(from, COUNTS_FROM));
     set(id, USES, other.get(from, USES));
+    name(id, other.keyId(from));
     open(id, other.version(from), other.coversT(from), other.place(from), other.object(from));
     return id;
   }
@@ -135,6 +137,14 @@ final class Entries {
     set(id, PLACE, place);
     objects[id] = object;
     set(id, VERSION, version);
+  }
+
+  void name(int id, long keyId) {
+    set(id, KEY_ID, keyId);
+  }
+
+  long keyId(int id) {
+    return get(id, KEY_ID);
   }
 
   /** Says that the same content is complete up to a later t. */

@@ -124,7 +124,7 @@ final class HistoryStore {
     }
     if (held == null) {
       ByteReader in = new ByteReader(Objects.requireNonNull(bytes));
-      held = new Held(Key.read(in), History.read(in), coversT);
+      held = new Held(Key.read(in), History.readInPlace(in), coversT);
       keepCopy(held, version);
     }
     return held.coversT() == coversT ? held : new Held(held.key(), held.history(), coversT);
@@ -157,12 +157,11 @@ final class HistoryStore {
     Key key = held.key();
     History history = held.history();
     int id = entries.find(key.hash());
-    Held old = read(entries, id);
-    if (old != null
-        && old.key().equals(key)
-        && (held.coversT() <= old.coversT()
-            || (history.lastT() <= old.coversT() && !history.isGiant()))) {
-      entries.extend(id, Math.max(old.coversT(), held.coversT()));
+    boolean isHeld = id != Entries.NONE && isOf(id, key);
+    long heldT = entries.coversT(id);
+    if (isHeld && (held.coversT() <= heldT || (history.lastT() <= heldT && !history.isGiant()))) {
+      entries.extend(id, Math.max(heldT, held.coversT()));
+      entries.countUse(id, takenBytes);
       return;
     }
     boolean isObject =
@@ -175,7 +174,7 @@ final class HistoryStore {
     long asObject = isObject ? sizeOf(held) : 0;
     long bytes = asObject + Pages.sizeOf(packed.size());
     boolean isProven =
-        trusted || old != null || bytes() + bytes <= capacity() - capacity() / PROBATION_SHARE;
+        trusted || isHeld || bytes() + bytes <= capacity() - capacity() / PROBATION_SHARE;
     if (id == Entries.NONE && entries.isFull()) {
       grow();
     }
@@ -191,12 +190,20 @@ final class HistoryStore {
       empty(id);
     }
     long place = isObject ? 0 : place(pages.write(packed.buffer(), packed.size()), packed.size());
+    entries.name(id, key.id());
     entries.open(id, ++lastVersion, held.coversT(), place, isObject ? held : null);
     objectBytes += asObject;
     probationBytes += entries.isOnProbation(id) ? bytes : 0;
     if (!isObject) {
       keepCopy(held, lastVersion);
     }
+  }
+
+  /** Takes an entry that has the key's hash, which tells the kind. */
+  private boolean isOf(int id, Key key) {
+    return key.kind() == Key.Kind.VALUE
+        ? Objects.requireNonNull(read(entries, id)).key().equals(key)
+        : entries.keyId(id) == key.id();
   }
 
   /** Frees what is over a new bound at once, and keeps the rest. */

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerCache {
   private static final int SEEN_BITS = 16;
+  private static final int SMALL_BYTES = 1024;
 
   /** A key's history up to {@code coversT}, which is -1 if nothing is known of it. */
   record Held(Key key, History history, long coversT) {
@@ -45,7 +46,11 @@ final class PeerCache {
 
   Held get(Key key) {
     Held held = store.get(key);
-    return held != null ? held : new Held(key, History.EMPTY, -1);
+    return held != null ? held : unknown(key);
+  }
+
+  private static Held unknown(Key key) {
+    return new Held(key, History.EMPTY, -1);
   }
 
   /** Streams all but the giants, which never fall short. */
@@ -71,7 +76,9 @@ final class PeerCache {
    */
   @Nullable Held join(@Nullable Held asked, Found found) {
     Key key = found.key();
-    Held held = asked != null ? asked : get(key);
+    // A party comes whole with each of its claims, and the cached one would only be copied in vain.
+    boolean isSmallAndWhole = found.afterT() < 0 && found.packed().length <= SMALL_BYTES;
+    Held held = asked != null ? asked : isSmallAndWhole ? unknown(key) : get(key);
     if (asked == null && found.afterT() > held.coversT) {
       return null;
     }

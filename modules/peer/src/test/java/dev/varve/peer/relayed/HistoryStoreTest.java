@@ -190,6 +190,11 @@ class HistoryStoreTest {
     assertThat(store.get(second)).isNull();
     store.put(new Held(second, History.EMPTY, 9), false);
     assertThat(store.get(first)).isNull();
+
+    Key family = Key.family(1);
+    store.put(ofSize(family, 100), false);
+    store.put(new Held(new Key(family.kind(), 2, null, family.hash()), History.EMPTY, 9), false);
+    assertThat(store.get(family)).isNull();
   }
 
   private static Held ofSize(Key key, int bytes) {
