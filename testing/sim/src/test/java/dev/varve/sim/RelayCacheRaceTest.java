@@ -3,6 +3,7 @@ package dev.varve.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Basis;
+import dev.varve.api.Connection;
 import dev.varve.api.Database;
 import dev.varve.feed.RelayProtocol.Found;
 import dev.varve.feed.RelayProtocol.Reply;
@@ -74,6 +75,22 @@ class RelayCacheRaceTest {
               () -> stage.trial.readers.check(sleeper, held, Question.everything())));
       askEveryClaim(stage);
     });
+  }
+
+  @Test
+  void aPeerThatMostlyWritesAsksForTheNewsOnlyAsOftenAsItIsRead() {
+    Stage.play(
+        1,
+        stage -> {
+          Connection peer = stage.rig.client("p1").peer();
+          var _ = peer.db();
+          double polls = stage.rig.figure("p1", "peer_news_polls");
+          for (int i = 0; i < 20; i++) {
+            stage.trial.write("p1", Claims.change(stage.world.random(), 0, 1000 + i));
+          }
+          assertThat(stage.rig.figure("p1", "peer_news_polls") - polls).isLessThan(5);
+          assertThat(peer.db().t()).isEqualTo(stage.rig.ledger.shownT());
+        });
   }
 
   @Test

@@ -73,6 +73,7 @@ public final class RelayFollower implements Following {
   private volatile long refreshedNs;
   private volatile long polledNs;
   private volatile long ownT;
+  private volatile boolean isReadSinceWrite;
   private volatile boolean closed;
 
   private RelayFollower(
@@ -144,8 +145,9 @@ public final class RelayFollower implements Following {
     long nowNs = host.nowNs();
     long paceNs = config.pace().toNanos();
     // Writing this for every read would pass its cache line from core to core.
-    if (nowNs - refreshedNs > READ_GRAIN_NS) {
+    if (nowNs - refreshedNs > READ_GRAIN_NS || !isReadSinceWrite) {
       refreshedNs = nowNs;
+      isReadSinceWrite = true;
     }
     long ageNs = nowNs - db.newest.heardNs();
     if (ageNs <= paceNs || !polls()) {
@@ -187,11 +189,15 @@ public final class RelayFollower implements Following {
     return db.newest.progress.when(goal);
   }
 
-  /** It is fetched ahead only for a peer that is being read. */
+  /**
+   * It is fetched ahead only for a peer that is being read, and no more often than that. So a peer
+   * that mostly writes makes no call for each commit.
+   */
   @Override
   public void expect(long t) {
     ownT = t;
-    if (host.nowNs() - refreshedNs < IDLE_POLL_NS) {
+    if ((isReadSinceWrite || !polls()) && host.nowNs() - refreshedNs < IDLE_POLL_NS) {
+      isReadSinceWrite = false;
       Following.super.expect(t);
     }
   }
