@@ -14,14 +14,13 @@ final class Pages {
   private static final int PAGE_BYTES = 256;
   private static final int END = -1;
 
-  /**
-   * A slab is a page short of a power of two, to leave room for its array's header. The largest
-   * fills one of G1's smallest regions, where it is never copied.
-   */
-  private static final int MOST_SLAB_BITS = 12;
+  /** G1 cuts a heap into about so many regions, of a power of two from 1 MiB up. */
+  private static final int REGIONS = 2048;
 
+  private static final int LEAST_REGION_BYTES = 1 << 20;
   private static final int LEAST_SLAB_BITS = 2;
-  private static final int LEAST_SLABS = 16;
+  private static final int MOST_SLAB_BITS = 17;
+  private static final int LEAST_SLABS = 12;
 
   /** The link of a page is the next of its record, or the next free one. */
   private record Slab(byte[] bytes, int[] links) {}
@@ -32,10 +31,18 @@ final class Pages {
   private int firstFree = END;
   private int used;
 
-  /** Takes the most that they are ever likely to hold. */
+  /**
+   * Takes the most that they are ever likely to hold. A slab is a page short of a power of two, to
+   * leave room for its array's header. If it can, it fills a region, where G1 never copies it.
+   * Otherwise it is copied until it is old.
+   */
   Pages(long mostBytes) {
-    int bits = Long.SIZE - 1 - Long.numberOfLeadingZeros(mostBytes / LEAST_SLABS / PAGE_BYTES);
-    slabBits = Math.clamp(bits, LEAST_SLAB_BITS, MOST_SLAB_BITS);
+    long regionBytes =
+        Math.max(LEAST_REGION_BYTES, 2 * (Runtime.getRuntime().maxMemory() / REGIONS) - 1);
+    long pages = Math.min(regionBytes, mostBytes / LEAST_SLABS) / PAGE_BYTES;
+    slabBits =
+        Math.clamp(
+            Long.SIZE - 1 - Long.numberOfLeadingZeros(pages), LEAST_SLAB_BITS, MOST_SLAB_BITS);
     pagesInSlab = (1 << slabBits) - 1;
   }
 
