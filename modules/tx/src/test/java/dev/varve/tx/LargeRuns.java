@@ -36,6 +36,8 @@ final class LargeRuns implements InvocationHandler {
 
   long datoms;
 
+  Runnable beforeScan = () -> {};
+
   private final Db small;
   private final List<Datom> start = new ArrayList<>();
   private final List<Series> all;
@@ -96,6 +98,7 @@ final class LargeRuns implements InvocationHandler {
   }
 
   private Iterator<Datom> scan(Runs.Read read) {
+    beforeScan.run();
     reads++;
     List<Iterator<Datom>> streams = new ArrayList<>(List.of(few(read).iterator()));
     for (Part part : parts(read)) {

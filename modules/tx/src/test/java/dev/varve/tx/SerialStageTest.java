@@ -12,9 +12,11 @@ import dev.varve.model.Scan;
 import dev.varve.model.VarveException;
 import dev.varve.model.Viewer;
 import dev.varve.tx.LargeRuns.Series;
+import dev.varve.tx.cache.CurrentValueCache;
 import dev.varve.tx.rules.TxRules;
 import dev.varve.tx.rules.Unjudged;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -176,6 +178,20 @@ class SerialStageTest {
         .hasSize(300_000 + 2 + 2)
         .contains(PLAIN)
         .doesNotContain(gone);
+  }
+
+  @Test
+  void writesThatComeTogetherLoadALongHistoryOnce() {
+    start(SCHEMA);
+    runs.beforeScan = () -> ledger.host.await(ledger.host.delay(Duration.ofMillis(100)));
+    for (int i = 0; i < 20; i++) {
+      ledger.host.spawn(() -> {
+        ((CurrentValueCache) ledger.live).load(COUNTER, Scan.ANY);
+        return true;
+      });
+    }
+    ledger.world.runFor(Duration.ofSeconds(2));
+    assertThat(ledger.host.metrics().values()).containsEntry("present_loads", 1.0);
   }
 
   private void start(String schema) {

@@ -23,14 +23,17 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.HeapBudget;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
+import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.Declared;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -83,6 +86,9 @@ public final class CurrentValueCache implements LiveDb {
 
   /** The unique attributes by which a family's later members have been looked up. */
   private final Set<Integer> componentKeys = ConcurrentHashMap.newKeySet();
+
+  /** The families that are being read from the database. */
+  private final Map<Long, CompletableFuture<Unit>> loading = new ConcurrentHashMap<>();
 
   private volatile Runs runs;
   private volatile BitSet beingIndexed = new BitSet();
@@ -452,9 +458,29 @@ public final class CurrentValueCache implements LiveDb {
     }
   }
 
+  /** A long history takes long to decode, so all who want a family meanwhile share one load. */
   private void load(long e, Predicate<Family> isWorthKeeping) {
-    FamilyReader reader = new FamilyReader(host, live, wanted, unused -> {});
-    keep(Stream.of(reader.read(Ids.family(e))).filter(isWorthKeeping).toList(), reader);
+    NonBlockingAttempt.beforeSlowWork();
+    long id = Ids.family(e);
+    CompletableFuture<Unit> own = new CompletableFuture<>();
+    CompletableFuture<Unit> begun = loading.putIfAbsent(id, own);
+    if (begun != null) {
+      host.await(begun);
+      return;
+    }
+    try {
+      host.await(
+          host.spawnHeavy(
+              "present-load",
+              () -> {
+                FamilyReader reader = new FamilyReader(host, live, wanted, unused -> {});
+                keep(Stream.of(reader.read(id)).filter(isWorthKeeping).toList(), reader);
+                return Unit.UNIT;
+              }));
+    } finally {
+      loading.remove(id);
+      own.complete(Unit.UNIT);
+    }
   }
 
   private int second() {
