@@ -29,6 +29,9 @@ public interface LogWriter extends AutoCloseable {
    */
   CompletableFuture<Unit> append(Batch batch);
 
+  /** Renews the lease without an append, for a caller whose next one is late. */
+  void renew();
+
   /**
    * Completes once a quorum, asked after this call began, has confirmed that the epoch is current.
    */

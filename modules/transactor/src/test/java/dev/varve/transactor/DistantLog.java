@@ -123,6 +123,11 @@ public final class DistantLog implements LogStore {
     }
 
     @Override
+    public void renew() {
+      near.renew();
+    }
+
+    @Override
     public CompletableFuture<Unit> confirm() {
       return watched(near::confirm);
     }

@@ -133,6 +133,10 @@ public final class MemoryLog implements LogStore {
       return attempt(batch);
     }
 
+    /** Its lease lapses only when a test says so. */
+    @Override
+    public void renew() {}
+
     @Override
     public CompletableFuture<Unit> confirm() {
       return attempt(null);

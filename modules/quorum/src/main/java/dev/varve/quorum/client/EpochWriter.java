@@ -170,6 +170,16 @@ final class EpochWriter implements LogWriter {
   }
 
   @Override
+  public void renew() {
+    loop.execute(() -> {
+      // While an append is pending, the ticks see to it.
+      if (pending.isEmpty() && !ended.isDone()) {
+        announce(true);
+      }
+    });
+  }
+
+  @Override
   public CompletableFuture<Unit> confirm() {
     return submit(done -> {
       unconfirmed.add(done);

@@ -19,8 +19,11 @@ import java.util.function.Consumer;
  *
  * <p>It never waits to fill a group. Groups grow only while every append slot is taken. Near
  * members get one slot, since each append wakes ten threads, and a second would only queue for
- * their disks. It also renews the lease, so that a long transaction in the stage before does not
- * cause a failover.
+ * their disks.
+ *
+ * <p>It appends even when it has nothing, so that a long transaction in the stage before does not
+ * cause a failover. While it is itself too busy to, a thread that does nothing else keeps the
+ * lease.
  */
 public final class Committer implements AutoCloseable {
   /** Encoding more takes longer than waking a thread, and would hold up the serial stage. */
@@ -29,19 +32,24 @@ public final class Committer implements AutoCloseable {
   /** There is a further slot for each such time that the quickest appends take. */
   private static final long NS_PER_SLOT = Duration.ofMillis(1).toNanos();
 
+  /** A stage that has appended nothing for longer is stuck, and should lose the lease. */
+  private static final long LONGEST_BUSY_NS = Duration.ofSeconds(2).toNanos();
+
   private final Host host;
   private final LogWriter writer;
   private final FeedServer feed;
   private final TransactorConfig config;
   private final Consumer<Throwable> fail;
   private final Loop loop;
+  private final Loop lease;
   private final LongAdder appends;
   private final LongAdder transactions;
   private final LongAdder facts;
   private final Deque<Group> waiting = new ArrayDeque<>();
   private CompletableFuture<Unit> lastCommit = Unit.done();
   private Position sent;
-  private boolean appendedSinceRenewal;
+  private boolean appendedSinceWatermark;
+  private volatile long appendedNs;
   private int inFlight;
   private long quickestNs = Long.MAX_VALUE / 2;
   private volatile Position committed;
@@ -64,7 +72,10 @@ public final class Committer implements AutoCloseable {
     this.transactions = host.metrics().counter("transactions", "Transactions committed");
     this.facts = host.metrics().counter("transactor_facts", "Facts committed");
     this.loop = host.newStrand("commit");
-    loop.every(config.watermarkEvery(), this::renewLease);
+    this.lease = host.newLoop("lease");
+    this.appendedNs = host.nowNs();
+    loop.every(config.watermarkEvery(), this::appendIfIdle);
+    lease.every(config.watermarkEvery(), this::renewIfBusy);
   }
 
   public Position committed() {
@@ -91,6 +102,7 @@ public final class Committer implements AutoCloseable {
 
   @Override
   public void close() {
+    lease.close();
     loop.close();
   }
 
@@ -104,11 +116,18 @@ public final class Committer implements AutoCloseable {
     send();
   }
 
-  private void renewLease() {
-    if (!appendedSinceRenewal && inFlight < config.appendsInFlight()) {
+  private void renewIfBusy() {
+    long sinceNs = host.nowNs() - appendedNs;
+    if (sinceNs > 3 * config.watermarkEvery().toNanos() && sinceNs < LONGEST_BUSY_NS) {
+      writer.renew();
+    }
+  }
+
+  private void appendIfIdle() {
+    if (!appendedSinceWatermark && inFlight < config.appendsInFlight()) {
       occupySlot(append(new Group(sent)));
     }
-    appendedSinceRenewal = false;
+    appendedSinceWatermark = false;
   }
 
   private void send() {
@@ -132,7 +151,8 @@ public final class Committer implements AutoCloseable {
     long startNs = host.nowNs();
     Batch batch = new Batch(group.frames, group.end);
     sent = group.end;
-    appendedSinceRenewal = true;
+    appendedSinceWatermark = true;
+    appendedNs = startNs;
     appends.increment();
     lastCommit =
         lastCommit.thenCombineAsync(

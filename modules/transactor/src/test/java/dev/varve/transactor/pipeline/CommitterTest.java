@@ -13,6 +13,8 @@ import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimWorld;
 import dev.varve.storage.LogWriter;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -22,15 +24,26 @@ class CommitterTest {
   private final SimWorld world = new SimWorld(1);
   private final SimHost host = world.host("a", Role.TRANSACTOR);
   private Duration roundTrip = Duration.ZERO;
+  private Duration busyFor;
   private int inFlight;
   private int mostInFlight;
   private long settledMicros;
+  private final List<Long> renewedMs = new ArrayList<>();
 
   private final class Log implements LogWriter {
     @Override
     public CompletableFuture<Unit> append(Batch batch) {
+      renew();
+      if (busyFor != null) {
+        host.await(host.delay(busyFor));
+      }
       mostInFlight = Math.max(mostInFlight, ++inFlight);
       return host.delay(roundTrip).whenComplete((_, _) -> inFlight--);
+    }
+
+    @Override
+    public void renew() {
+      renewedMs.add(world.elapsed().toMillis());
     }
 
     @Override
@@ -58,12 +71,30 @@ class CommitterTest {
   }
 
   @Test
-  void appendsInFlightFollowTheDistanceToTheMembers() {
+  void theLeaseIsKeptWhileTheStageIsBusyButNotOnceItIsStuck() {
+    Committer committer = start();
+    Group group = new Group(new Position(0, 1, true));
+    // So large a group is not appended by the thread that hands it over.
+    group.bytes = 1 << 20;
+    busyFor = Duration.ofSeconds(10);
+    committer.commit(group);
+    world.runFor(Duration.ofSeconds(5));
+
+    assertThat(renewedMs.getLast()).isBetween(1800L, 2000L);
+    for (int i = 1; i < renewedMs.size(); i++) {
+      assertThat(renewedMs.get(i) - renewedMs.get(i - 1)).isLessThan(250);
+    }
+  }
+
+  private Committer start() {
     FeedServer feed = new FeedServer(host, FeedConfig.defaults());
     feed.open(START, null);
-    Committer committer =
-        new Committer(host, new Log(), START, feed, TransactorConfig.defaults(), _ -> {});
+    return new Committer(host, new Log(), START, feed, TransactorConfig.defaults(), _ -> {});
+  }
 
+  @Test
+  void appendsInFlightFollowTheDistanceToTheMembers() {
+    Committer committer = start();
     assertThat(mostInFlight(committer, Duration.ofNanos(500_000))).isEqualTo(1);
     assertThat(mostInFlight(committer, Duration.ofMillis(5))).isEqualTo(4);
     assertThat(mostInFlight(committer, Duration.ofNanos(500_000))).isEqualTo(1);
