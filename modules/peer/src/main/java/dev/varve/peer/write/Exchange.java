@@ -51,6 +51,8 @@ final class Exchange<R> {
   /** A busy writer still has the first attempt, so only a very patient caller sends it a second. */
   private static final Duration MIN_ATTEMPT = Duration.ofSeconds(5);
 
+  private static final Duration AMPLE = Duration.ofSeconds(2);
+
   private final Host host;
   private final WriterSearch search;
   private final RetryBudget budget;
@@ -135,6 +137,11 @@ final class Exchange<R> {
 
   boolean isOutOfTime() {
     return remainingNs() <= 0;
+  }
+
+  /** Tells whether its caller will wait for two more seconds, or for as long again. */
+  boolean hasTime() {
+    return remainingNs() > Math.min(AMPLE.toNanos(), waitedNs());
   }
 
   /** Sends no more attempts, and fails unless there is an answer already. */

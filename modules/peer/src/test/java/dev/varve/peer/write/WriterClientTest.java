@@ -259,11 +259,90 @@ class WriterClientTest {
   }
 
   @Test
-  void aHeldWriteDoesNotCallItsCallersKeyUnsaved() {
+  void aNewWriterIsSentAFewWritesAtFirstAndSoonAllIfItIsQuick() {
+    List<CompletableFuture<TxResult>> admitted = new ArrayList<>();
     answer(
         "a",
-        () -> CompletableFuture.failedFuture(VarveException.shed(TxProtocol.WRITER_IS_BEHIND)),
+        () -> {
+          admitted.add(new CompletableFuture<>());
+          return admitted.getLast();
+        },
         true);
+    for (int i = 0; i < 1000; i++) {
+      client.transact(TxRequest.of(List.of()), null, TIMEOUT);
+    }
+    world.runFor(Duration.ofMillis(100));
+    assertThat(keys).hasSize(16);
+
+    for (int trips = 0; trips < 5; trips++) {
+      admitted.forEach(reply -> reply.complete(SAVED));
+      world.runFor(Duration.ofMillis(10));
+    }
+    assertThat(keys).hasSize(1000);
+  }
+
+  @Test
+  void aWriteWithNoKeyIsRefusedAtOnceWhileTheWriterIsBehind() {
+    answer("a", WriterClientTest::behind, true);
+    assertFails(ErrorCode.OVERLOADED);
+    assertThat(client.transact(TxRequest.of(List.of()), null, TIMEOUT)).isCompletedExceptionally();
+    assertThat(keys).hasSize(1);
+  }
+
+  @Test
+  void anOldRefusalHoldsBackNoBurst() {
+    answer("a", () -> keys.size() == 1 ? behind() : new CompletableFuture<>(), true);
+    assertFails(ErrorCode.OVERLOADED);
+    world.runFor(Duration.ofSeconds(15));
+    for (int i = 0; i < 10_000; i++) {
+      client.transact(TxRequest.of(List.of()), null, TIMEOUT);
+    }
+    world.runFor(Duration.ofMillis(100));
+    assertThat(keys).hasSize(10_001);
+  }
+
+  @Test
+  void aPatientCallersWriteIsNotPassedOverForAsLongAsAnOverloadLasts() {
+    refuseOneInFive();
+    assertFails(ErrorCode.OVERLOADED);
+    client.transact(TxRequest.of(List.of()).withKey("patient"), null, Duration.ofMinutes(1));
+    for (int i = 0; i < 2000; i++) {
+      client.transact(TxRequest.of(List.of()).withKey("k" + i), null, TIMEOUT);
+      world.runFor(Duration.ofMillis(1));
+    }
+    assertThat(keys).contains("patient").hasSizeLessThan(1000);
+  }
+
+  @Test
+  void noOtherWriterIsSoughtWhileOneThatIsBehindAnswers() {
+    refuseOneInFive();
+    List<Object> calls = new ArrayList<>();
+    WriterClient watched = watchedBy((_, rpc) -> calls.add(rpc));
+    for (int i = 0; i < 5000; i++) {
+      watched.transact(TxRequest.of(List.of()).withKey("k" + i), null, TIMEOUT);
+      world.runFor(Duration.ofMillis(1));
+    }
+    assertThat(calls).filteredOn(TxProtocol.TICKET::equals).hasSizeLessThan(20);
+  }
+
+  private void refuseOneInFive() {
+    Host timer = world.host("timer", Role.PEER);
+    answer(
+        "a",
+        () ->
+            keys.size() % 5 == 1
+                ? behind()
+                : timer.delay(Duration.ofMillis(20)).thenApply(_ -> SAVED),
+        true);
+  }
+
+  private static CompletableFuture<TxResult> behind() {
+    return CompletableFuture.failedFuture(VarveException.shed(TxProtocol.WRITER_IS_BEHIND));
+  }
+
+  @Test
+  void aHeldWriteDoesNotCallItsCallersKeyUnsaved() {
+    answer("a", WriterClientTest::behind, true);
     assertFails(ErrorCode.OVERLOADED);
     TxRequest keyed = TxRequest.of(List.of()).withKey("k");
     assertThatThrownBy(() -> world.await(client.transact(keyed, null, Duration.ofMillis(50))))
