@@ -60,6 +60,15 @@ public final class SlowWriterDetector {
       return waitNs >= LEAST_WAITING * atNs || logIsNarrow || isShedding();
     }
 
+    /** An overloaded writer's waits are short only because it refuses the rest. */
+    boolean isLate() {
+      return waitNs > served * (turnedAway > 0 ? LATE_NS / 2 : LATE_NS) || isShedding();
+    }
+
+    boolean waitsForLog() {
+      return 2 * logWaitNs > waitNs && (turnedAway == 0 || logWaitNs > served * LATE_NS);
+    }
+
     boolean isShedding() {
       return shed > served / 4;
     }
@@ -126,7 +135,7 @@ public final class SlowWriterDetector {
     Totals window = now.minus(windowStart);
     long work = window.served + window.turnedAway / REFUSALS_PER_ANSWER;
     long rate = work * SAMPLE_NS / Math.max(WINDOW_NS, window.atNs);
-    if (latest.waitNs <= latest.served * LATE_NS && !latest.isShedding()) {
+    if (!latest.isLate()) {
       bestRate = now.atNs - lateNs < WINDOW_NS ? bestRate : Math.max(bestRate, rate);
       firstLate = null;
       return null;
@@ -134,7 +143,7 @@ public final class SlowWriterDetector {
     lateNs = now.atNs;
     firstLate = firstLate == null ? now : firstLate;
     return window.isCrowded() && now.atNs - firstLate.atNs >= WINDOW_NS
-        ? new Shortfall(rate, Math.max(rate, bestRate), 2 * window.logWaitNs > window.waitNs)
+        ? new Shortfall(rate, Math.max(rate, bestRate), window.waitsForLog())
         : null;
   }
 

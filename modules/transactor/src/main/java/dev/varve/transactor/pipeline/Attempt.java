@@ -123,13 +123,19 @@ public final class Attempt implements Applier.Work {
   }
 
   /**
-   * Tells whether its caller's time has run out in its present queue. Slow work goes on, since a
-   * resend waits for it.
+   * Tells whether its caller's time, or what an overload allows, has run out in its present queue.
+   * Slow work goes on, since a resend waits for it.
    */
   boolean isAbandoned(long nowNs) {
     long byNs = refuseByNs.orElse(nowNs);
-    return nowNs - queuedNs > ABANDONED_NS
-        || (nowNs - byNs > 0 && byNs - queuedNs > 0 && (plan == null || !plan.wasSlow()));
+    boolean isLate =
+        (nowNs - byNs > 0 && byNs - queuedNs > 0)
+            || (nowNs - queuedNs > Backlog.SHORT_NS && isOverdue(nowNs));
+    return nowNs - queuedNs > ABANDONED_NS || (isLate && (plan == null || !plan.wasSlow()));
+  }
+
+  private synchronized boolean isOverdue(long nowNs) {
+    return backlog != null && backlog.isOverdue(queuedNs, nowNs);
   }
 
   /** Starts to count it in a backlog that it has joined. */

@@ -3,12 +3,13 @@ package dev.varve.transactor.pipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.runtime.Unit;
+import dev.varve.tx.protocol.EncodedRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A backlog before one place, and work that takes 10 ms. */
 class BacklogTest {
@@ -59,14 +60,20 @@ class BacklogTest {
     assertThat(waitsMs).hasSize(300).anyMatch(ms -> ms > 1900);
   }
 
+  @Test
+  void lastingOverloadKeepsTheFullRateAndAShortQueue() {
+    steps(1000, 3);
+    assertThat(waitsMs).hasSize(1001);
+    assertThat(waitsMs.subList(110, 1001)).allMatch(ms -> ms <= 200);
+    assertThat(refused).isBetween(1900, 2000);
+  }
+
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 10})
-  void lastingOverloadKeepsTheFullRateAndAShortQueueAndThenEnds(int times) {
+  @CsvSource({"2, 310", "3, 110", "10, 110"})
+  void anOverloadIsSoonRecognisedAndThenEnds(int times, int borne) {
     steps(2000, times);
-    assertThat(waitsMs).hasSize(2001);
-    // It bears two seconds, and one second's excess.
-    assertThat(waitsMs).allMatch(ms -> ms <= 2000 + 1000L * (times - 1));
-    assertThat(waitsMs.subList(1200, 2001)).allMatch(ms -> ms <= 500);
+    assertThat(waitsMs).hasSize(2001).allMatch(ms -> ms <= 2000);
+    assertThat(waitsMs.subList(borne, 2001)).allMatch(ms -> ms <= 200);
 
     int before = refused;
     steps(100, 0);
@@ -75,24 +82,59 @@ class BacklogTest {
   }
 
   @Test
-  void aColdWriterKeepsAQueueOfThreeSecondsUntilItIsWarm() {
+  void anOverloadThatWillPassRefusesOnlyWhatItCouldNotAnswerInTime() {
     keptNs = Backlog.LONG_NS;
-    steps(2000, 3);
-    assertThat(waitsMs).hasSize(2001);
-    assertThat(waitsMs).allMatch(ms -> ms <= 4000);
-    assertThat(waitsMs.subList(1000, 2001)).allMatch(ms -> ms >= 2800 && ms <= 3000);
-
-    keptNs = Backlog.SHORT_NS;
-    steps(500, 3);
-    assertThat(waitsMs).hasSize(2501);
-    assertThat(waitsMs.subList(2301, 2501)).allMatch(ms -> ms <= 500);
+    steps(200, 3);
+    steps(800, 0);
+    assertThat(waitsMs).hasSizeBetween(495, 505).allMatch(ms -> ms <= 3000);
+    assertThat(refused).isEqualTo(600 - waitsMs.size());
   }
 
   @Test
-  void whileWorkIsAboutToBeCheapNothingIsRefused() {
+  void lastingOverloadOnAColdWriterKeepsTheFullRateAndAQueueOfThreeSeconds() {
+    keptNs = Backlog.LONG_NS;
+    steps(2000, 3);
+    assertThat(waitsMs).hasSize(2001).allMatch(ms -> ms <= 3000);
+    assertThat(waitsMs.subList(500, 2001)).allMatch(ms -> ms >= 2900);
+    assertThat(6000 - waitsMs.size() - refused).as("still waiting").isBetween(290, 300);
+  }
+
+  @Test
+  void theQueueIsCutShortOnceAnOverloadedWriterIsWarm() {
+    keptNs = Backlog.LONG_NS;
+    steps(1000, 3);
+    assertThat(waitsMs).hasSize(1001).endsWith(2990L);
+    keptNs = Backlog.SHORT_NS;
+    steps(500, 3);
+    assertThat(waitsMs).hasSize(1501);
+    assertThat(waitsMs.subList(1001, 1501)).allMatch(ms -> ms <= 200);
+    assertThat(4500 - waitsMs.size() - refused).as("still waiting").isBetween(10, 20);
+  }
+
+  @Test
+  void whileWorkIsAboutToBeCheapItWaitsAndIsNotRefused() {
+    keptNs = Long.MAX_VALUE;
+    steps(100, 4);
+    steps(200, 0);
+    keptNs = Backlog.SHORT_NS;
+    steps(100, 0);
+    assertThat(refused).isZero();
+    assertThat(waitsMs).hasSize(400);
+  }
+
+  @Test
+  void norIsALongerQueueThen() {
     keptNs = Long.MAX_VALUE;
     steps(300, 4);
     assertThat(refused).isZero();
+  }
+
+  @Test
+  void workThatItsSenderHasGivenUpOnIsRefusedEvenThen() {
+    keptNs = Long.MAX_VALUE;
+    steps(1000, 3);
+    assertThat(refused).isPositive();
+    assertThat(waitsMs).hasSize(1001).allMatch(ms -> ms <= 4000);
   }
 
   @Test
@@ -128,10 +170,18 @@ class BacklogTest {
         refused++;
         continue;
       }
+      Attempt attempt = new Attempt(new EncodedRequest(null, new byte[0]), Admission.BEHIND);
+      attempt.countIn(backlog);
+      attempt.queuedNs = nowNs();
       turnstile.enter(() -> {
+        if (attempt.isAbandoned(nowNs())) {
+          refused++;
+          attempt.leaveBacklog(false, nowNs());
+          return Unit.done();
+        }
         waitsMs.add(nowMs - arrivedMs);
         running = new CompletableFuture<>();
-        return running.thenRun(() -> backlog.leave(true, nowNs()));
+        return running.thenRun(() -> attempt.leaveBacklog(true, nowNs()));
       });
     }
     nowMs += 10;
