@@ -128,6 +128,52 @@ class BackPressureTest {
     assertThat(naming).isCompleted();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"same", "another"})
+  void writesWithSlowPredicatesTakeNoPlaceInAClaimsLine(String text) {
+    Rig rig = new Rig();
+    String slow = Scripted.spec(rig, (_, _) -> pause(rig, 900));
+    String claim = "{:claim/number \"C\" :claim/text \"%s\"}";
+    rig.a.commit("claim", claim.formatted("same"));
+    for (int i = 0; i < 4; i++) {
+      rig.a.send("k" + i, claim.formatted(text) + "{:claim/count 1 :db/ensure " + slow + "}");
+    }
+    rig.run(100);
+    CompletableFuture<TxResult> other = rig.a.send("other", LARGE + claim.formatted(text));
+    rig.run(100);
+    assertThat(other).isCompleted();
+  }
+
+  @Test
+  void aWriteThatRepeatsAFactOfABusyClaimDoesNotWaitInItsLine() {
+    Rig rig = new Rig();
+    String repeated = "{:claim/number \"repeated\" :claim/text \"motor\"}";
+    rig.a.commit("claim", repeated + "{:claim/number \"repeated\" :claim/count 0}");
+    SlowIncrement.HOSTS.put("repeated", rig.a.host);
+    for (int i = 0; i < 110; i++) {
+      rig.a.send("k" + i, "[:test/slowIncrement \"repeated\" 40]");
+      rig.run(i < 100 ? 0 : 10);
+    }
+    CompletableFuture<TxResult> repeating = rig.a.send("repeating", LARGE + repeated);
+    rig.run(500);
+    assertThat(repeating).isCompleted();
+  }
+
+  @Test
+  void costlyTurnsLeaveRoomForOtherWrites() {
+    Rig rig = new Rig();
+    String costly = slowInTurn(rig, 10, () -> {});
+    for (int i = 0; i < 200; i++) {
+      rig.a.send("costly" + i, costly);
+    }
+    for (int i = 0; i < 50; i++) {
+      CompletableFuture<TxResult> other = rig.a.send("other" + i, "{:claim/count 1}");
+      rig.run(20);
+      assertThat(other).isCompleted();
+    }
+    assertThat(rig.log.frames()).hasSizeGreaterThan(50 + 90);
+  }
+
   @Test
   void aBacklogIsNotPreparedFarAheadOfItsTurns() {
     Rig rig = new Rig();
@@ -173,9 +219,14 @@ class BackPressureTest {
   private static String slowInTurn(Rig rig, int millis, Runnable onRun) {
     return Scripted.call(db -> {
       onRun.run();
-      rig.a.host.await(rig.a.host.delay(Duration.ofMillis(millis)));
+      pause(rig, millis);
       return List.of(Map.of("claim/count", db.t()));
     });
+  }
+
+  private static boolean pause(Rig rig, int millis) {
+    rig.a.host.await(rig.a.host.delay(Duration.ofMillis(millis)));
+    return true;
   }
 
   @Test

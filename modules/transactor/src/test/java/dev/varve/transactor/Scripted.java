@@ -1,11 +1,13 @@
 package dev.varve.transactor;
 
 import dev.varve.db.Db;
+import dev.varve.tx.EntityPredicate;
 import dev.varve.tx.TxFunction;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 
 /** A function that does what a test has registered under its first argument. */
@@ -17,6 +19,28 @@ public final class Scripted implements TxFunction {
     String id = UUID.randomUUID().toString();
     SCRIPTS.put(id, code);
     return "[:test/scripted \"" + id + "\"]";
+  }
+
+  /** The predicate of the specs that {@link #spec} makes. */
+  public static final class Spec implements EntityPredicate {
+    private static volatile BiPredicate<Db, Long> code;
+
+    @Override
+    public String name() {
+      return "test/scriptedSpec";
+    }
+
+    @Override
+    public boolean test(Db after, long e) {
+      return code.test(after, e);
+    }
+  }
+
+  /** Saves a spec that runs some code, in the place of any earlier one, and returns its ident. */
+  static String spec(Rig rig, BiPredicate<Db, Long> code) {
+    Spec.code = code;
+    rig.a.commitAsAdmin("spec", "{:db/ident :test/spec :db.entity/preds test/scriptedSpec}");
+    return ":test/spec";
   }
 
   /** Returns the count of the claim C. */

@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
  * watermarks take their instants in one order. A refusal leaves both as they were.
  *
  * <p>It loads nothing and scans nothing: an attempt that would need that goes to {@link
- * MissedTurns}.
+ * MissedTurns}. Those whose rules have to run again get half of its time, while others wait.
  *
  * <p>While it is idle, a short draft is applied by the thread that offers it. All else has a thread
  * of its own.
@@ -76,6 +76,9 @@ public final class Applier implements AutoCloseable {
   /** After this long it commits what it has, and turns to others. One transaction may run over. */
   private static final long TURN_NS = 50_000_000;
 
+  /** The same for costly attempts. */
+  private static final long COSTLY_TURN_NS = 500_000;
+
   /** The table takes 4 MiB, and ten thousand changes in flight spoil one note in a thousand. */
   private static final int RECENT_BITS = 18;
 
@@ -98,6 +101,7 @@ public final class Applier implements AutoCloseable {
   private final LongAdder busyNs;
   private final LongAdder rejudged;
   private final Queue<Work> ready = new ConcurrentLinkedQueue<>();
+  private final Queue<Attempt> costly = new ArrayDeque<>();
   private final Queue<ImportSession.Slice> slices = new ArrayDeque<>();
   private final AtomicBoolean drainIsDue = new AtomicBoolean();
   private final RecentChanges recent = new RecentChanges(RECENT_BITS);
@@ -105,6 +109,7 @@ public final class Applier implements AutoCloseable {
   private Position position;
   private volatile long rulesT;
   private boolean broken;
+  private long costlyDueNs;
   private long slicesDueNs;
   private volatile long lastTickNs;
 
@@ -132,6 +137,7 @@ public final class Applier implements AutoCloseable {
     this.fail = fail;
     this.position = committer.committed();
     this.lastTickNs = host.nowNs();
+    this.costlyDueNs = lastTickNs;
     this.slicesDueNs = lastTickNs;
     this.busyNs =
         host.metrics().counter("transactor_apply_nanoseconds", "Time spent in the serial stage");
@@ -264,16 +270,25 @@ public final class Applier implements AutoCloseable {
     for (int left = BURST; left > 0 && !isFull(group) && !isOver(startNs); left--) {
       Work work = mayBlock || isQuick(ready.peek()) ? ready.poll() : null;
       if (work instanceof Attempt attempt) {
-        readyAttempts.decrementAndGet();
-        if (attempt.taken != null) {
-          taken.add(attempt.taken);
+        if (!mayBlock || !isCostly(attempt)) {
+          take(attempt, group, taken);
+          continue;
         }
-        take(attempt, group);
+        costly.add(attempt);
+        if (host.nowNs() - costlyDueNs >= 0) {
+          break;
+        }
       } else if (work instanceof ImportSession.Slice slice) {
         slices.add(slice);
       } else {
         break;
       }
+    }
+    if (mayBlock && !costly.isEmpty() && (ready.isEmpty() || host.nowNs() - costlyDueNs >= 0)) {
+      release(taken);
+      commit(group);
+      group = new Group(group.end);
+      takeCostly(group, taken);
     }
     release(taken);
     if (mayBlock && nextSlice() != null && (ready.isEmpty() || host.nowNs() - slicesDueNs >= 0)) {
@@ -285,7 +300,7 @@ public final class Applier implements AutoCloseable {
     commit(group);
     busyNs.add(host.nowNs() - startNs);
     drainIsDue.set(false);
-    if (!ready.isEmpty() || nextSlice() != null) {
+    if (!ready.isEmpty() || !costly.isEmpty() || nextSlice() != null) {
       scheduleDrain();
     }
   }
@@ -305,6 +320,26 @@ public final class Applier implements AutoCloseable {
         && draft.isShort()
         && draft.stands(rulesT, recent)
         && guard.isStillKnown(attempt);
+  }
+
+  /** Tells whether the rules, and perhaps its functions, will have to run in an attempt's turn. */
+  private boolean isCostly(Attempt attempt) {
+    return attempt.refusal == null
+        && attempt.saved == Ids.NONE
+        && (attempt.plan == null || !attempt.plan.mayStand(rulesT, recent));
+  }
+
+  /** Gives costly attempts a turn. The others may then have as much time before the next. */
+  private void takeCostly(Group group, List<CompletableFuture<Unit>> taken) {
+    long startNs = host.nowNs();
+    int left = BURST;
+    do {
+      take(costly.remove(), group, taken);
+    } while (--left > 0
+        && !costly.isEmpty()
+        && !isFull(group)
+        && host.nowNs() - startNs < COSTLY_TURN_NS);
+    costlyDueNs = 2 * host.nowNs() - startNs;
   }
 
   private boolean isOver(long turnNs) {
@@ -357,7 +392,11 @@ public final class Applier implements AutoCloseable {
     }
   }
 
-  private void take(Attempt attempt, Group group) {
+  private void take(Attempt attempt, Group group, List<CompletableFuture<Unit>> taken) {
+    readyAttempts.decrementAndGet();
+    if (attempt.taken != null) {
+      taken.add(attempt.taken);
+    }
     if (attempt.refusal == null && attempt.isAbandoned(host.nowNs())) {
       attempt.refusal = Admission.BEHIND;
     }

@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets only a few attempts that change one family be rehearsed ahead of their turns. Thread-safe.
+ * Lets only a few attempts that change one family wait for their turns rehearsed. Thread-safe.
  *
  * <p>Each spoils the rehearsals of those behind it, whose turns then have to catch up with every
  * change since. So without this, a turn would cost more the longer the queue, and one busy family
@@ -33,6 +33,7 @@ final class FamilyLines {
   private final Map<Long, Line> lines = new HashMap<>();
   private final LongSupplier clockNs;
   private final long mostBytes;
+  private volatile int fullLines;
 
   /** Takes how many bytes of requests may wait for one family. */
   FamilyLines(LongSupplier clockNs, long mostBytes) {
@@ -40,9 +41,18 @@ final class FamilyLines {
     this.mostBytes = mostBytes;
   }
 
+  boolean isAnyFull() {
+    return fullLines > 0;
+  }
+
+  synchronized boolean isFull(long family) {
+    Line line = lines.get(family);
+    return line != null && line.ahead == AHEAD;
+  }
+
   /**
-   * Tells whether an attempt may be rehearsed now. If not, it belongs to this until {@code goOn}
-   * runs, which must not block. It may have got a refusal by then.
+   * Tells whether an attempt may go on now. If not, it belongs to this until {@code goOn} runs,
+   * which must not block. It may have got a refusal by then.
    */
   boolean enter(long family, Attempt attempt, Runnable goOn) {
     Line line;
@@ -55,7 +65,7 @@ final class FamilyLines {
         attempt.refusal = busy;
         return true;
       }
-      line.ahead++;
+      count(line, 1);
     }
     attempt.judged.thenRun(() -> leave(family, line));
     return true;
@@ -100,10 +110,16 @@ final class FamilyLines {
     Waiter next = line.waiting.poll();
     if (next != null) {
       line.bytes -= bytes(next.attempt);
-    } else if (--line.ahead == 0) {
+    } else if (count(line, -1) == 0) {
       lines.remove(family);
     }
     return next;
+  }
+
+  /** Returns how many places of a line are taken afterwards. */
+  private synchronized int count(Line line, int more) {
+    fullLines = fullLines - (line.ahead == AHEAD ? 1 : 0) + (line.ahead + more == AHEAD ? 1 : 0);
+    return line.ahead += more;
   }
 
   private static long bytes(Attempt attempt) {

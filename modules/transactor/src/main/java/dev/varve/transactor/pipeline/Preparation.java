@@ -10,6 +10,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.NonBlockingAttempt;
 import dev.varve.tx.Verdicts;
+import dev.varve.tx.rules.BusiestFamily;
 import dev.varve.tx.rules.Draft;
 import dev.varve.tx.rules.Plan;
 import dev.varve.tx.rules.RecentChanges;
@@ -241,6 +242,20 @@ public final class Preparation {
           }
         });
     return attempt.refusal == null && (attempt.plan != null || attempt.draft != null);
+  }
+
+  /**
+   * Returns the family in whose line an attempt belongs, if any. One with slow predicates would
+   * keep its place too long.
+   */
+  long lineOf(Attempt attempt) {
+    Plan plan = attempt.plan;
+    return plan == null
+            || plan.checksSlowly()
+            || attempt.refusal != null
+            || attempt.saved != Ids.NONE
+        ? BusiestFamily.NONE
+        : rules.busiestFamily(plan, recent);
   }
 
   /** Rehearses attempts that have been fetched for, on the newest database. */

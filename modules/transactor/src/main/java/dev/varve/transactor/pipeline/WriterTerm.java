@@ -16,6 +16,7 @@ import dev.varve.tx.cache.CurrentValueCache;
 import dev.varve.tx.protocol.EncodedRequest;
 import dev.varve.tx.protocol.SavedKeys;
 import dev.varve.tx.protocol.TxProtocol;
+import dev.varve.tx.rules.BusiestFamily;
 import dev.varve.tx.rules.TxRules;
 import java.time.Duration;
 import java.util.HashMap;
@@ -622,15 +623,17 @@ public final class WriterTerm {
   }
 
   /**
-   * Rehearses an attempt whose key has been looked up, now or behind the others that change its
-   * family.
+   * Rehearses an attempt whose key has been looked up, and lines it up with the others that change
+   * its family. Only a rehearsal shows whether it does, but one before a long wait would be wasted.
    */
   private CompletableFuture<Unit> lineUp(Attempt attempt) {
-    long family =
-        attempt.plan == null || attempt.refusal != null || attempt.saved != Ids.NONE
-            ? -1
-            : attempt.plan.busiestFamily(applier.recent());
-    if (family >= 0
+    long family = families.isAnyFull() ? preparation.lineOf(attempt) : BusiestFamily.NONE;
+    boolean isRehearsed = family == BusiestFamily.NONE || !families.isFull(family);
+    if (isRehearsed) {
+      preparation.rehearseAlone(attempt);
+      family = preparation.lineOf(attempt);
+    }
+    if (family != BusiestFamily.NONE
         && !families.enter(family, attempt, () -> run(attempt, () -> rehearse(attempt)))) {
       return Unit.done();
     }
@@ -638,7 +641,7 @@ public final class WriterTerm {
       refuse(attempt.reply, Objects.requireNonNull(attempt.refusal));
       return Unit.done();
     }
-    return rehearse(attempt);
+    return isRehearsed ? offerPrepared(attempt) : rehearse(attempt);
   }
 
   private CompletableFuture<Unit> rehearse(Attempt attempt) {

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,6 +107,9 @@ public final class Plan {
   final Reads.Notes notes;
 
   @Nullable Draft draft;
+
+  /** Its {@link BusiestFamily}, once a rehearsal has worked out its changes. */
+  @Nullable Long busiestFamily;
 
   /** These two rest on facts alone, and pass from one plan of a request to the next. */
   public final Surveys surveys;
@@ -204,40 +206,14 @@ public final class Plan {
     return refusal;
   }
 
-  /**
-   * Of the families that it is known to change, returns the one that has changed last, and so is
-   * likeliest to spoil its rehearsal. Returns -1 if there is none.
-   */
-  public long busiestFamily(RecentChanges recent) {
-    List<Ref> changed = new ArrayList<>(2);
-    subjects.stream().forEach(slot -> changed.add(refs.get(slot)));
-    retracts.forEach(gone -> changed.add(gone.entity()));
-    retractEntities.forEach(gone -> changed.add(gone.entity()));
-    // A map with nothing but its key only names an entity.
-    BitSet written = new BitSet();
-    asserts.stream().filter(fact -> !fact.upserts()).forEach(fact -> written.set(fact.slot()));
-    LongStream upserted =
-        uniques.stream()
-            .filter(unique -> unique.plain() && unique.upserts() && written.get(unique.slot()))
-            .mapToLong(unique -> notes.holder(unique.attribute().id(), unique.value()));
-    return LongStream.concat(changed.stream().mapToLong(this::knownId), upserted)
-        .filter(e -> e != Ids.NONE && Ids.isOrdinary(e))
-        .map(Ids::family)
-        .reduce((x, y) ->
-            recent.lastT(RecentChanges.hashOfFamily(y))
-                    > recent.lastT(RecentChanges.hashOfFamily(x))
-                ? y
-                : x)
-        .orElse(-1);
+  /** Tells whether its turn will probably find that its draft stands, and so be short. */
+  public boolean mayStand(long rulesT, RecentChanges recent) {
+    return !readFacts && draft != null && draft.stands(rulesT, recent);
   }
 
-  private long knownId(Ref ref) {
-    return switch (ref) {
-      case Ref.Id id -> id.e();
-      case Ref.Lookup lookup when Ref.within(lookup.value()).isEmpty() ->
-          notes.holder(lookup.attribute().id(), lookup.value());
-      default -> Ids.NONE;
-    };
+  /** Tells whether its predicates were slow when they last ran. */
+  public boolean checksSlowly() {
+    return checksSlowly;
   }
 
   /** Tells whether it needs the room that only one request at a time may have. */

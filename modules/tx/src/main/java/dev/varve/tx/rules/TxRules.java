@@ -367,6 +367,13 @@ public final class TxRules {
     return new Needs(db, plan, present).second();
   }
 
+  /** Returns a plan's {@link BusiestFamily}, which before its rehearsal is a guess. */
+  public long busiestFamily(Plan plan, RecentChanges recent) {
+    return plan.busiestFamily != null && plan.functionsRead == null
+        ? plan.busiestFamily
+        : BusiestFamily.expected(plan, present, recent);
+  }
+
   /**
    * Runs the rules ahead of a plan's turn, so that applying it need hardly read, and often need not
    * run them again.
@@ -397,6 +404,7 @@ public final class TxRules {
     List<Change> toSchema;
     try {
       changes = Changes.of(reads, plan, resolver, composites(db.schema()), minder);
+      plan.busiestFamily = mayBeNext ? BusiestFamily.of(changes, recent) : null;
       toSchema = changes.stream().filter(SchemaRules::covers).toList();
       if (toSchema.isEmpty()) {
         checkDeclared(reads, plan, resolver, changes);
