@@ -41,9 +41,15 @@ class GrowingClusterTest {
 
   @Test
   void oldDisksOfSeveralMembershipsAreAMinorityOfTheMembers() {
-    Outcome outcome = SOUND.runGrowing(930_068);
-    assertThat(outcome.coverage()).containsKey("old disks of several memberships");
-    assertThat(outcome.broken()).isNull();
+    // One seed in six draws that fault, and any change of timing makes it another.
+    assertThat(
+            LongStream.range(930_068, 930_168)
+                .mapToObj(SOUND::runGrowing)
+                .anyMatch(outcome -> {
+                  assertThat(outcome.broken()).isNull();
+                  return outcome.coverage().containsKey("old disks of several memberships");
+                }))
+        .isTrue();
   }
 
   @ParameterizedTest
