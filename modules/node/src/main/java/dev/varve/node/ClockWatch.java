@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 
 /** Reports a jump of a node's clock, and follows it on an operator's or a quorum's word. */
 public final class ClockWatch {
@@ -27,7 +28,7 @@ public final class ClockWatch {
   public static final Rpc<Long, Verdict> ACCEPT =
       Rpc.restricted("clock.accept", Long.class, Verdict.class);
 
-  /** Asks a member whether it doubts a large jump, through which writes still go on. */
+  /** Asks a member whether it holds a large step back, through which writes still go on. */
   private static final Rpc<Unit, Boolean> DOUBTS =
       Rpc.restricted("clock.doubts", Unit.class, Boolean.class, Role.TRANSACTOR);
 
@@ -63,7 +64,8 @@ public final class ClockWatch {
             (_, _) ->
                 host.spawn(() -> {
                   ClockDoubt.Jump jump = clock.jump();
-                  return jump != null && jump.isLarge() && !jump.stopsWrites();
+                  return clock.heldBack().compareTo(ClockDoubt.Jump.LARGE) > 0
+                      && (jump == null || !jump.stopsWrites());
                 }));
     host.network()
         .serve(
@@ -78,31 +80,43 @@ public final class ClockWatch {
               : jump.describe();
         });
     QuorumClient quorum = new QuorumClient(host, cluster, config);
-    AtomicBoolean isNew =
-        new AtomicBoolean(role == Role.TRANSACTOR && !clock.equals(ClockDoubt.NONE));
+    boolean dates = role == Role.TRANSACTOR && !clock.equals(ClockDoubt.NONE);
+    AtomicBoolean mayBeAhead = new AtomicBoolean(dates);
     host.newStrand("clock-watch")
         .every(
             PACE,
             () -> {
+              GroupView view = GroupView.of(host, cluster);
               ClockDoubt.Jump jump = clock.jump();
               if (jump != null) {
-                witnesses(host, GroupView.of(host, cluster), jump)
+                witnesses(host, view, jump)
                     .thenCompose(quorum::othersClockMicros)
-                    .thenAccept(micros -> follow(clock, micros));
-              } else if (isNew.get()) {
-                long ownMicros = host.wallMicros();
-                quorum
-                    .clockMicros()
                     .thenAccept(micros -> {
-                      if (isNew.getAndSet(false)) {
-                        join(
-                            host,
-                            GroupView.of(host, cluster),
-                            Duration.of(ownMicros - micros, ChronoUnit.MICROS));
+                      if (dates) {
+                        keepUp(host, micros);
+                      } else {
+                        follow(clock, micros);
                       }
                     });
               }
+              boolean isStepping = dates && clock.heldBack().compareTo(SKEW) > 0;
+              if (mayBeAhead.getAndSet(isStepping) || isStepping) {
+                long askedNs = host.nowNs();
+                quorum
+                    .clockMicros()
+                    .thenAccept(micros -> join(host, view, () -> leadOver(host, micros, askedNs)))
+                    .exceptionally(_ -> {
+                      mayBeAhead.set(true);
+                      return null;
+                    });
+              }
             });
+  }
+
+  /** Returns by how much, at least, a node's time is ahead of one that it asked for. */
+  private static Duration leadOver(Host host, long micros, long askedNs) {
+    return Duration.of(host.wallMicros() - micros, ChronoUnit.MICROS)
+        .minusNanos(host.nowNs() - askedNs);
   }
 
   /** A member that began after a jump believes its clock, even if that has jumped too. */
@@ -125,11 +139,13 @@ public final class ClockWatch {
   }
 
   /**
-   * A transactor that starts after a step has not seen it, and the members would refuse its dates.
+   * The members would refuse the dates of a transactor that has started after a step, or has
+   * followed more of one than they have.
    */
-  private static void join(Host host, GroupView view, Duration lead) {
+  private static void join(Host host, GroupView view, Supplier<Duration> ahead) {
     CompletableFuture<Unit> isStep = new CompletableFuture<>();
-    isStep.thenRun(() -> ClockDoubt.of(host).doubt(lead));
+    isStep.thenRun(() -> ClockDoubt.of(host).doubt(ahead.get()));
+    Duration lead = ahead.get();
     if (lead.compareTo(ClockDoubt.Jump.LARGE) > 0) {
       // Unless one has seen the step, the members may be the ones that are wrong.
       for (Group.Member member : view.group().everyone()) {
@@ -143,6 +159,18 @@ public final class ClockWatch {
       }
     } else if (lead.compareTo(SKEW) > 0) {
       isStep.complete(Unit.UNIT);
+    }
+  }
+
+  /** Has a transactor follow a jump as far as the members have, since they refuse any more. */
+  private static void keepUp(Host host, long membersMicros) {
+    ClockDoubt clock = ClockDoubt.of(host);
+    Duration behind = Duration.of(membersMicros - host.wallMicros(), ChronoUnit.MICROS);
+    ClockDoubt.Jump jump = clock.jump();
+    if (jump != null && jump.lead().minus(behind).compareTo(SKEW) <= 0) {
+      clock.accept();
+    } else if (jump != null && behind.compareTo(SKEW) > 0) {
+      clock.doubt(behind.negated());
     }
   }
 

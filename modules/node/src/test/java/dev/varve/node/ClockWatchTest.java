@@ -25,15 +25,23 @@ class ClockWatchTest {
     private Duration step = Duration.ZERO;
     private boolean emptied;
 
+    /** Whether its step only undoes a step back. */
+    private boolean undoes;
+
     Machine(SimHost host) {
       this.host = host;
     }
 
     @Override
     public @Nullable Jump jump() {
-      return step.isZero()
+      return step.isZero() || undoes
           ? null
           : new Jump(Instants.ofMicros(host.wallMicros()).plus(step), step, Duration.ZERO);
+    }
+
+    @Override
+    public Duration heldBack() {
+      return step;
     }
 
     @Override
@@ -118,6 +126,55 @@ class ClockWatchTest {
     transactor.host.jumpClock(Duration.ofSeconds(30));
     world.runFor(Duration.ofSeconds(10));
     assertThat(transactor.step).isBetween(Duration.ofSeconds(29), Duration.ofSeconds(30));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20", "60"})
+  void aTransactorFollowsAsMuchOfAStepAsTheMembersHave(int seconds) {
+    List<Machine> machines = start(3);
+    world.runFor(Duration.ofSeconds(10));
+    machines.forEach(machine -> machine.step = Duration.ofSeconds(70));
+    machines.subList(0, 3).forEach(member -> member.doubt(Duration.ofSeconds(-seconds)));
+    for (int i = 0; i < 10; i++) {
+      world.runFor(Duration.ofSeconds(1));
+      assertThat(leadOfTransactor(machines)).isLessThan(1.0);
+    }
+    assertThat(leadOfTransactor(machines)).isGreaterThan(-1.0);
+  }
+
+  @Test
+  void oneThatHasFollowedMoreThanTheyHaveGoesBack() {
+    List<Machine> machines = start(3);
+    machines.forEach(machine -> machine.step = Duration.ofSeconds(70));
+    world.runFor(Duration.ofSeconds(10));
+    machines.getLast().accept();
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(leadOfTransactor(machines)).isBetween(-1.0, 1.0);
+  }
+
+  @Test
+  void oneThatHasSeenNoStepDoesNotFollowMembersBack() {
+    List<Machine> machines = start(3);
+    world.runFor(Duration.ofSeconds(10));
+    machines.subList(0, 3).forEach(member -> member.host.jumpClock(Duration.ofSeconds(-70)));
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(machines.getLast().step).isZero();
+  }
+
+  @Test
+  void oneThatStartsWhileMendedClocksAreOnProbationTakesTheMembersTime() {
+    List<Machine> machines = start(3);
+    for (Machine member : machines.subList(0, 3)) {
+      member.step = Duration.ofHours(1);
+      member.undoes = true;
+    }
+    machines.getLast().host.jumpClock(Duration.ofHours(1));
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(leadOfTransactor(machines)).isBetween(-1.0, 1.0);
+  }
+
+  private static double leadOfTransactor(List<Machine> machines) {
+    return (machines.getLast().host.wallMicros() - machines.getFirst().host.wallMicros()) / 1e6;
   }
 
   @ParameterizedTest

@@ -59,6 +59,15 @@ public interface ClockDoubt {
   /** Returns the jump that is not being followed, if there is one. */
   @Nullable Jump jump();
 
+  /**
+   * Returns how far the node's time is behind its machine's clock. A step that only undoes an
+   * earlier one is no {@link #jump}, but is held back for a minute too.
+   */
+  default Duration heldBack() {
+    Jump jump = jump();
+    return jump == null ? Duration.ZERO : jump.lead();
+  }
+
   /** Tells whether the node began with no record of its clock at most so long ago. */
   default boolean beganWithin(Duration span) {
     return false;
@@ -67,6 +76,6 @@ public interface ClockDoubt {
   /** Follows the machine's clock from here. */
   void accept();
 
-  /** Takes the machine's clock to have just stepped ahead by so much. */
+  /** Takes the node's time to be ahead by so much, or behind, and its machine's to have stepped. */
   void doubt(Duration lead);
 }

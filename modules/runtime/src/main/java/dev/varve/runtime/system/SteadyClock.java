@@ -208,8 +208,20 @@ public final class SteadyClock implements InstantSource, ClockDoubt {
 
   @Override
   public void doubt(Duration lead) {
+    Instant right = instant().minus(lead);
     Trust last = trust;
-    trust = new Trust(last.timerZero.minus(lead), last.boot.minus(lead), null, last.setBack);
+    // Or it would undo a step back by itself, once its probation is over.
+    trust = new Trust(last.timerZero, last.boot, last.doubtedAt, Duration.ZERO);
+    Duration ahead = Duration.between(right, instant());
+    last = trust;
+    trust =
+        new Trust(
+            last.timerZero.minus(ahead), last.boot.minus(ahead), last.doubtedAt, Duration.ZERO);
+  }
+
+  @Override
+  public Duration heldBack() {
+    return behind(instant(), wall.instant());
   }
 
   private boolean isPast(Duration step, Instant shown, Instant expected, Trust last) {
