@@ -1,6 +1,7 @@
 package dev.varve.transactor;
 
 import dev.varve.db.Db;
+import dev.varve.tx.AttributePredicate;
 import dev.varve.tx.EntityPredicate;
 import dev.varve.tx.TxFunction;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** A function that does what a test has registered under its first argument. */
 public final class Scripted implements TxFunction {
@@ -34,6 +36,25 @@ public final class Scripted implements TxFunction {
     public boolean test(Db after, long e) {
       return code.test(after, e);
     }
+  }
+
+  /** An attribute predicate that does what was last given to {@link #check}. */
+  public static final class Check implements AttributePredicate {
+    private static volatile Predicate<Object> code;
+
+    @Override
+    public String name() {
+      return "test/scriptedCheck";
+    }
+
+    @Override
+    public boolean test(Object value) {
+      return code.test(value);
+    }
+  }
+
+  static void check(Predicate<Object> code) {
+    Check.code = code;
   }
 
   /** Saves a spec that runs some code, in the place of any earlier one, and returns its ident. */

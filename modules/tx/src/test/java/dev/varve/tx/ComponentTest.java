@@ -150,7 +150,7 @@ class ComponentTest {
     ledger.tx("{:db/id 1048576 :claim/notes [" + "{:note/body \"n\"}".repeat(900) + "]}");
     Ledger.Sent sent =
         ledger.send("[:db/unchangedSince 1048576 " + ledger.db().t() + "]").rehearse();
-    assertThat(sent.plan.isHeavy()).isFalse();
+    assertThat(sent.isHeavy()).isFalse();
     ledger.tx("[:db/add 1049000 :note/body \"edited\"]");
     assertThatThrownBy(() -> sent.turn(ledger.db())).hasMessageContaining("of entity 1049000");
   }

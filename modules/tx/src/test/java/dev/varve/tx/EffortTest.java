@@ -49,7 +49,7 @@ class EffortTest {
     ledger.commit(TxRequest.of(List.of(Map.of("note/body", "x".repeat(1 << 20)))));
     Sent sent = rehearsed("[:db/add 1048576 :note/body \"\"]");
     assertThat(sent.plan.draft()).isNull();
-    assertThat(sent.plan.isHeavy()).isTrue();
+    assertThat(sent.isHeavy()).isTrue();
     assertIsSentBack(ledger, sent);
     assertThat(apply(sent.prepare()).bytes().length).isGreaterThan(1 << 20);
     assertThat(serial.facts).isZero();

@@ -166,8 +166,21 @@ final class Ledger {
       return this;
     }
 
+    boolean isHeavy() {
+      return plan.wantedRoom() != Answers.Room.SMALL;
+    }
+
     Sent prepare() {
-      plan = new Turns(rules).prepare(db(), request, plan, rulesT, stamp(), recent, plan.isHeavy());
+      plan =
+          new Turns(rules)
+              .prepare(
+                  db(),
+                  request,
+                  plan,
+                  rulesT,
+                  stamp(),
+                  recent,
+                  isHeavy() ? Answers.Room.LARGE : Answers.Room.SMALL);
       return this;
     }
 

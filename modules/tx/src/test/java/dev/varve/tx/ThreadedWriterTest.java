@@ -23,6 +23,7 @@ import dev.varve.runtime.system.LocalNetwork;
 import dev.varve.storage.SegmentId;
 import dev.varve.tx.cache.CurrentValueCache;
 import dev.varve.tx.protocol.EncodedRequest;
+import dev.varve.tx.reads.Answers.Room;
 import dev.varve.tx.rules.Draft;
 import dev.varve.tx.rules.KeyIsSaved;
 import dev.varve.tx.rules.Plan;
@@ -216,7 +217,10 @@ class ThreadedWriterTest {
           return outcome.get();
         }
         sentBack++;
-        plan = new Turns(rules).prepare(db, request, plan, rulesT, stamp, recent, missed > 0);
+        plan =
+            new Turns(rules)
+                .prepare(
+                    db, request, plan, rulesT, stamp, recent, missed > 0 ? Room.LARGE : Room.SMALL);
       }
       throw new AssertionError("it is sent back though nothing changes");
     }

@@ -5,21 +5,22 @@ import dev.varve.model.Position;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
+import dev.varve.tx.reads.Answers.Room;
 import dev.varve.tx.rules.Plan;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.Callable;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Looks after the attempts that the serial stage could not judge from memory, until it has. That
  * stage owns it.
  *
- * <p>Each is prepared again beside that stage. Those that hold much, or whose slow code keeps being
- * overtaken, go one at a time. Other writes may keep changing what one needs meanwhile, so from its
+ * <p>Each is prepared again beside that stage. One that holds much first waits for a place in a
+ * {@link Room} of its size. Other writes may keep changing what one needs meanwhile, so from its
  * second miss the stage {@link #waitBriefly waits} for it a little. One that still cannot be judged
  * is refused as overloaded.
  */
@@ -33,16 +34,18 @@ final class MissedTurns {
    * A turn that an attempt has missed.
    *
    * @param after the position that it would have followed
-   * @param isAlone whether it is the one that may hold much
+   * @param room that in which it has a place
    */
-  record Missed(Position after, boolean isAlone) {}
+  record Missed(Position after, Room room) {}
 
   private static final class Misses {
     final long firstNs;
     int count;
 
-    /** Completes when it leaves the line of those that go one at a time, if it has joined that. */
-    @Nullable CompletableFuture<Unit> leaves;
+    /** Where it has a place, or waits for one, until {@link #leaves} completes. */
+    Room room = Room.SMALL;
+
+    CompletableFuture<Unit> leaves = Unit.done();
 
     Misses(long firstNs) {
       this.firstNs = firstNs;
@@ -54,7 +57,6 @@ final class MissedTurns {
 
   private static final long PATIENCE_NS = Duration.ofSeconds(3).toNanos();
   private static final int MOST_TURNS = 200;
-  private static final long OVERLOAD_NS = Duration.ofMillis(200).toNanos();
 
   private static final Duration LONGEST_WAIT = Duration.ofMillis(40);
 
@@ -64,13 +66,15 @@ final class MissedTurns {
   private final Host host;
   private final LongAdder missed;
   private final Map<Attempt, Misses> attempts = new HashMap<>();
-  private CompletableFuture<Unit> lastInLine = Unit.done();
-  private volatile boolean isOverloaded;
+  private final Map<Room, PreparationLimiter> rooms = new EnumMap<>(Room.class);
   private long restedNs;
 
   MissedTurns(Host host) {
     this.host = host;
     this.restedNs = host.nowNs();
+    for (Room room : Room.values()) {
+      rooms.put(room, new PreparationLimiter(() -> room.places, host::nowNs));
+    }
     this.missed =
         host.metrics()
             .counter("transactor_sent_back", "Turns that a transaction could not take from memory");
@@ -88,45 +92,60 @@ final class MissedTurns {
                   + " long to make them wait");
       return Unit.done();
     }
-    CompletableFuture<Unit> before = Unit.done();
-    Plan plan = attempt.plan;
-    if (misses.leaves == null
-        && plan != null
-        && (plan.isHeavy() || (plan.isSlow() && misses.count > 1))) {
-      before = lastInLine;
-      if (before.isDone()) {
-        isOverloaded = false;
-      }
-      misses.leaves = new CompletableFuture<>();
-      lastInLine = misses.leaves;
-    }
-    Missed turn = new Missed(after, misses.leaves != null);
-    long sentNs = host.nowNs();
-    boolean waitsInLine = !before.isDone();
-    Callable<Unit> work =
-        () -> {
-          if (waitsInLine) {
-            refuseIfAbandoned(sentNs);
-          }
-          attempt.preparer.prepare(attempt, turn);
-          return Unit.UNIT;
-        };
-    // It may well take long, and needs a thread that can be preempted.
-    return before
-        .thenCompose(_ -> host.spawnHeavy("prepare", work))
+    return prepare(attempt, misses, after)
         .exceptionally(failure -> {
           attempt.refusal = VarveException.from(failure);
           return Unit.UNIT;
         });
   }
 
-  /** A line whose senders give up is kept short until it empties. */
-  private void refuseIfAbandoned(long sentNs) {
-    long limitNs = isOverloaded ? OVERLOAD_NS : Attempt.ABANDONED_NS;
-    if (host.nowNs() - sentNs > limitNs) {
-      isOverloaded = true;
-      throw VarveException.shed("the transactor is behind with requests that read much");
+  /** It may well take long, and needs a thread that can be preempted. */
+  private CompletableFuture<Unit> prepare(Attempt attempt, Misses misses, Position after) {
+    return enterRoom(attempt, misses)
+        .thenCompose(_ ->
+            host.spawnHeavy(
+                "prepare",
+                () -> {
+                  attempt.preparer.prepare(attempt, new Missed(after, misses.room));
+                  return misses.room == Room.MEDIUM && wanted(attempt) == Room.LARGE;
+                }))
+        .thenCompose(needsMore -> needsMore ? prepare(attempt, misses, after) : Unit.done());
+  }
+
+  private static Room wanted(Attempt attempt) {
+    Plan plan = attempt.plan;
+    return plan == null || plan.hasVerdict() || attempt.refusal != null
+        ? Room.SMALL
+        : plan.wantedRoom();
+  }
+
+  private CompletableFuture<Unit> enterRoom(Attempt attempt, Misses misses) {
+    Room room = wanted(attempt);
+    if (room.compareTo(misses.room) <= 0) {
+      return Unit.done();
     }
+    CompletableFuture<Unit> entered = new CompletableFuture<>();
+    CompletableFuture<Unit> leaves = new CompletableFuture<>();
+    CompletableFuture<Unit> before = misses.leaves;
+    misses.room = room;
+    misses.leaves = leaves;
+    long sentNs = host.nowNs();
+    Objects.requireNonNull(rooms.get(room))
+        .enter(() -> {
+          if (host.nowNs() - sentNs > Attempt.ABANDONED_NS) {
+            entered.completeExceptionally(
+                VarveException.shed("the transactor is behind with requests that read much"));
+            return Unit.done();
+          }
+          entered.complete(Unit.UNIT);
+          return leaves;
+        });
+    if (!entered.isDone() && !before.isDone() && !Objects.requireNonNull(attempt.plan).wasSlow()) {
+      // It cannot wait with all that it has read, and no place for that.
+      attempt.plan = null;
+    }
+    before.complete(Unit.UNIT);
+    return entered;
   }
 
   /**
@@ -148,7 +167,7 @@ final class MissedTurns {
   void end(Attempt attempt) {
     attempt.plan = null;
     Misses misses = attempts.isEmpty() ? null : attempts.remove(attempt);
-    if (misses != null && misses.leaves != null) {
+    if (misses != null) {
       misses.leaves.complete(Unit.UNIT);
     }
   }

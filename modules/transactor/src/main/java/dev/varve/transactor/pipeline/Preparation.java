@@ -285,7 +285,7 @@ public final class Preparation {
       attempt.draft = null;
       attempt.plan =
           new Turns(rules)
-              .prepare(db, attempt.request, attempt.plan, rulesT, stamp, recent, turn.isAlone());
+              .prepare(db, attempt.request, attempt.plan, rulesT, stamp, recent, turn.room());
     }
   }
 

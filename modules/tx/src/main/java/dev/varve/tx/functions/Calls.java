@@ -16,7 +16,10 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.Iterator;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +34,7 @@ public final class Calls {
   private static final ThreadScoped<Unit> GUESSING = new ThreadScoped<>();
 
   /** The reads whose answers change with transactions that touch none of the facts read. */
-  private static final Set<String> OF_THE_MOMENT =
-      Set.of("t", "tAt", "with", "nextFamily", "estimate");
+  private static final Set<String> OF_THE_MOMENT = Set.of("with", "nextFamily", "estimate");
 
   private final Extensions extensions;
   private final FunctionRunner minder;
@@ -42,6 +44,10 @@ public final class Calls {
   private volatile boolean foundNothing;
   private volatile boolean coercedNothing;
   private long returnedBytes;
+
+  // Guarded by this.
+  private long spentNs;
+  private OptionalLong calledNs = OptionalLong.empty();
 
   /** What went wrong beneath a read, which says nothing of the transaction. */
   private volatile @Nullable Throwable trouble;
@@ -89,6 +95,16 @@ public final class Calls {
     return current;
   }
 
+  /** Returns the time that the calls themselves have taken so far. */
+  public synchronized long spentNs() {
+    return spentNs + (calledNs.isPresent() ? minder.nowNs() - calledNs.getAsLong() : 0);
+  }
+
+  private synchronized void setCalling(boolean isCalling) {
+    spentNs = spentNs();
+    calledNs = isCalling ? OptionalLong.of(minder.nowNs()) : OptionalLong.empty();
+  }
+
   /** Bounds what a plan holds, which is long before the size of its frame is known. */
   void returned(int bytes) {
     returnedBytes += bytes;
@@ -113,11 +129,14 @@ public final class Calls {
     foundNothing = false;
     coercedNothing = false;
     T result;
+    setCalling(true);
     try {
       result = code.get();
     } catch (Throwable e) {
       requireNoTrouble(name, place);
       throw refusal(name, place, e);
+    } finally {
+      setCalling(false);
     }
     requireNoTrouble(name, place);
     return result;
@@ -143,10 +162,11 @@ public final class Calls {
   }
 
   public Db watched(Db db) {
-    return watched(Db.class, db);
+    return watched(Db.class, db, db.t());
   }
 
-  private <T> T watched(Class<T> type, Object target) {
+  /** Takes the t of the database that the call was given. An earlier value never changes. */
+  private <T> T watched(Class<T> type, Object target, long presentT) {
     return type.cast(
         Proxy.newProxyInstance(
             Db.class.getClassLoader(),
@@ -169,12 +189,12 @@ public final class Calls {
                     && !GUESSING.isBound()) {
                   coercedNothing = true;
                 }
-                if (OF_THE_MOMENT.contains(method.getName())) {
+                if (tellsTheMoment(method.getName(), target, result, presentT)) {
                   isRepeatable = false;
                 }
                 return switch (result) {
-                  case Db other -> watched(Db.class, other);
-                  case Iterator<?> facts -> watched(Iterator.class, facts);
+                  case Db other -> watched(Db.class, other, presentT);
+                  case Iterator<?> facts -> watched(Iterator.class, facts, presentT);
                   case Schema schema -> new WatchedSchema(schema, this::noteNothingFound);
                   case Object plain -> plain;
                   case null -> null;
@@ -190,6 +210,23 @@ public final class Calls {
                 throw thrown;
               }
             }));
+  }
+
+  private static boolean tellsTheMoment(
+      String read, Object target, @Nullable Object result, long presentT) {
+    if (!(target instanceof Db db)) {
+      return false;
+    }
+    // The last transaction may be the caller's own, whose instant is only guessed.
+    return switch (read) {
+      case "t" -> db.t() >= presentT;
+      case "tAt" ->
+          db.t() >= presentT
+              && !(result instanceof CompletableFuture<?> found
+                  && found.state() == Future.State.SUCCESS
+                  && (Long) found.resultNow() < presentT - 1);
+      default -> OF_THE_MOMENT.contains(read);
+    };
   }
 
   private void noteNothingFound() {

@@ -27,6 +27,7 @@ public final class FunctionRunner {
   public static final Duration QUICK = Duration.ofMillis(50);
 
   private static final Duration SLOW = Duration.ofSeconds(1);
+  private static final Duration LEAST_WAIT = Duration.ofMillis(1);
 
   private final Extensions extensions;
   private final @Nullable Host host;
@@ -43,7 +44,7 @@ public final class FunctionRunner {
   /**
    * Runs some work within the time limit.
    *
-   * @param reading that of its database, if any. One that is hurried gives up once the work is slow
+   * @param reading that of its database, if any. One that is hurried gives up once calls are slow
    */
   public <T> T run(@Nullable Reading reading, Function<Calls, T> work) {
     Calls calls = new Calls(extensions, this);
@@ -53,9 +54,9 @@ public final class FunctionRunner {
     NonBlockingAttempt.beforeSlowWork();
     CompletableFuture<T> done = host.spawnHeavy("function", () -> work.apply(calls));
     try {
-      boolean isHurried = reading != null && reading.isHurried();
-      host.awaitAtMost(isHurried ? QUICK : SLOW, done);
-      if (reading != null && isHurried && !done.isDone()) {
+      if (reading == null || !reading.isHurried()) {
+        host.awaitAtMost(SLOW, done);
+      } else if (!awaitQuick(host, calls, done)) {
         throw reading.giveUp();
       }
     } catch (RuntimeException | Error e) {
@@ -75,6 +76,20 @@ public final class FunctionRunner {
     } finally {
       calls.stop();
     }
+  }
+
+  /** Only the calls count, and not the reading of a long request around them. */
+  private static boolean awaitQuick(Host waiter, Calls calls, CompletableFuture<?> done) {
+    for (Duration left = QUICK;
+        left.isPositive() && !done.isDone();
+        left = QUICK.minusNanos(calls.spentNs())) {
+      waiter.awaitAtMost(left.compareTo(LEAST_WAIT) < 0 ? LEAST_WAIT : left, done);
+    }
+    return done.isDone();
+  }
+
+  public long nowNs() {
+    return host == null ? 0 : host.nowNs();
   }
 
   /** Runs a long scan of the rules' own on such a thread too, for as long as it takes. */

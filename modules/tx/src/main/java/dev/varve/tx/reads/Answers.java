@@ -11,13 +11,27 @@ import org.jspecify.annotations.Nullable;
  * request's plans. Thread-safe.
  */
 public final class Answers {
-  /** What the many requests that are prepared at once may each hold, besides their own size. */
-  private static final int LEAST_BYTES = 128 << 10;
+  /** Twice the refs that a transaction may retract, unless the heap is small. */
+  private static final long MOST_BYTES = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 8);
 
   private static final int BYTES_PER_OPERATION = 192;
 
-  /** Twice the refs that a transaction may retract, unless the heap is small. */
-  private static final long HEAVY_BYTES = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 8);
+  /** What a request may hold, besides its own size. */
+  public enum Room {
+    SMALL(128 << 10, Integer.MAX_VALUE),
+    MEDIUM(MOST_BYTES / 16, 4),
+    LARGE(MOST_BYTES, 1);
+
+    private final long bytes;
+
+    /** How many requests may have it at once. */
+    public final int places;
+
+    Room(long bytes, int places) {
+      this.bytes = bytes;
+      this.places = places;
+    }
+  }
 
   /** An answer with no datoms, its question, and its places here and in a reading. */
   private static final int EMPTY_BYTES = 320;
@@ -31,37 +45,45 @@ public final class Answers {
   final Map<Long, Long> dates = new ConcurrentHashMap<>();
 
   private @Nullable Map<Key, Answer> kept;
-  private long roomBytes = LEAST_BYTES;
+  private Room room = Room.SMALL;
+  private long roomBytes = room.bytes;
   private long bytes;
-  private boolean isHeavy;
-  private boolean isAlone;
+
+  /** Whether it has needed more than this room. */
+  private boolean isCramped;
 
   public synchronized long roomBytes() {
     return roomBytes;
   }
 
   public synchronized void allowFor(int operations) {
-    roomBytes = Math.max(roomBytes, LEAST_BYTES + (long) BYTES_PER_OPERATION * operations);
+    roomBytes = Math.max(roomBytes, Room.SMALL.bytes + (long) BYTES_PER_OPERATION * operations);
   }
 
-  /** Gives it the room that only one request at a time may have. */
-  public synchronized void allowHeavy() {
-    roomBytes = Math.max(roomBytes, HEAVY_BYTES);
-    isAlone = true;
+  public synchronized void allow(Room more) {
+    if (more.compareTo(room) > 0) {
+      room = more;
+      isCramped = false;
+      roomBytes = Math.max(roomBytes, more.bytes);
+    }
   }
 
-  /** Tells whether it has needed more room than it had. */
-  public synchronized boolean isHeavy() {
-    return isHeavy;
+  /** Returns the room that it has, or a larger one if it has needed more. */
+  public synchronized Room wanted() {
+    return !isCramped ? room : roomBytes < Room.MEDIUM.bytes ? Room.MEDIUM : Room.LARGE;
+  }
+
+  synchronized boolean isLarge() {
+    return room == Room.LARGE;
   }
 
   /**
-   * Tells whether its request may hold so much besides, which {@link dev.varve.tx.Limits} bounds
-   * once it is the heavy one.
+   * Tells whether its request may hold so much besides, which {@link dev.varve.tx.Limits} bounds in
+   * the largest room.
    */
   public synchronized boolean mayHold(long otherBytes) {
-    isHeavy |= otherBytes > roomBytes;
-    return otherBytes <= roomBytes || isAlone;
+    isCramped |= otherBytes > roomBytes;
+    return otherBytes <= roomBytes || isLarge();
   }
 
   synchronized @Nullable Answer get(Key key) {
@@ -92,7 +114,7 @@ public final class Answers {
   synchronized boolean take(int more) {
     boolean fits = bytes + more <= roomBytes;
     bytes += fits ? more : 0;
-    isHeavy |= !fits;
+    isCramped |= !fits;
     return fits;
   }
 

@@ -43,6 +43,16 @@ public final class Reading {
   private final @Nullable AtomicLong steps;
 
   private @Nullable Set<Answer> used;
+
+  /** What stands in for answers of those, once its request has the largest room. */
+  private volatile @Nullable Footprint footprint;
+
+  /** An earlier reading whose result its reader has used. */
+  private volatile @Nullable Reading included;
+
+  /** Whether it has found room to note every question. */
+  private volatile boolean isNoted = true;
+
   private volatile boolean isRepeatable = true;
   private volatile boolean hasGivenUp;
   private volatile boolean isPatient;
@@ -113,11 +123,29 @@ public final class Reading {
     isRepeatable = false;
   }
 
+  public boolean isRepeatable() {
+    return isRepeatable;
+  }
+
   /** Tells whether all that an earlier reading was told holds for this one's database too. */
   public boolean repeats(Reading earlier) {
-    return earlier.isRepeatable
+    if (!earlier.isRepeatable || earlier.t() == t()) {
+      return earlier.isRepeatable;
+    }
+    Footprint wide = earlier.footprint;
+    Reading inner = earlier.included;
+    return earlier.isNoted
+        && (wide == null || wide.holdsAt(this))
+        && (inner == null || repeats(inner))
         && earlier.used().stream()
             .allMatch(answer -> catchUp(answer) && answer.changedT() <= earlier.base.t());
+  }
+
+  /** As {@link #repeats}, for a reader that will then rest on that one's result. Takes only one. */
+  public boolean includes(Reading earlier) {
+    boolean holds = repeats(earlier);
+    included = holds ? earlier : null;
+    return holds;
   }
 
   /** Brings its request's answers up to its database, so that novelty will have the rest. */
@@ -136,7 +164,7 @@ public final class Reading {
       if (real != null) {
         boolean extendsKnown = isLevel && Objects.requireNonNull(known).changedT() == 0;
         Answer answer = extendsKnown ? known : answers.begin(key, db.t());
-        use(answer, isPresent);
+        use(question, answer, isPresent);
         return answer == null ? real : answer.noting(real);
       }
     }
@@ -144,7 +172,7 @@ public final class Reading {
     if (again == null) {
       throw giveUp();
     }
-    use(known, isPresent);
+    use(question, known, isPresent);
     return again;
   }
 
@@ -188,11 +216,7 @@ public final class Reading {
   private boolean catchUp(Answer answer) {
     long fromT = answer.t();
     if (fromT < base.t()) {
-      Scan scan = answer.question.scan();
-      List<Datom> changes = inNovelty(scan, fromT, base.t());
-      if (changes == null && steps == null) {
-        changes = few(base.history(scan, fromT));
-      }
+      List<Datom> changes = few(changesAfter(answer.question.scan(), fromT));
       if (changes != null) {
         answer.advance(fromT, base.t(), changes);
       }
@@ -200,7 +224,16 @@ public final class Reading {
     return answer.t() == base.t();
   }
 
-  private static @Nullable List<Datom> few(Iterator<Datom> changes) {
+  /** Returns null in a turn, unless they are in memory and few. */
+  @Nullable Iterator<Datom> changesAfter(Scan scan, long afterT) {
+    List<Datom> recent = inNovelty(scan, afterT, base.t());
+    return recent != null ? recent.iterator() : steps == null ? base.history(scan, afterT) : null;
+  }
+
+  private static @Nullable List<Datom> few(@Nullable Iterator<Datom> changes) {
+    if (changes == null) {
+      return null;
+    }
     List<Datom> some = new ArrayList<>();
     while (changes.hasNext() && some.size() < MOST_CHANGES) {
       some.add(changes.next());
@@ -224,13 +257,23 @@ public final class Reading {
     return steps.getAndUpdate(left -> left >= some ? left - some : left) >= some;
   }
 
-  private synchronized void use(@Nullable Answer answer, boolean isPresent) {
-    if (isPresent && answer == null) {
-      isRepeatable = false;
-    } else if (isPresent) {
+  private synchronized void use(Question question, @Nullable Answer answer, boolean isPresent) {
+    Scan scan = question.scan();
+    if (!isPresent || ((answer == null || scan.a() == Scan.ANY) && isInFootprint(scan))) {
+      return;
+    }
+    if (answer == null) {
+      isNoted = false;
+    } else {
       used = used == null ? new LinkedHashSet<>() : used;
       used.add(answer);
     }
+  }
+
+  private synchronized boolean isInFootprint(Scan scan) {
+    Footprint wide = footprint == null && answers.isLarge() ? new Footprint(t()) : footprint;
+    footprint = wide;
+    return wide != null && wide.add(scan);
   }
 
   private synchronized List<Answer> used() {

@@ -45,7 +45,7 @@ public final class BusiestFamily {
       if (e != Ids.NONE && !add.upserts() && Ids.family(e) != found.busiest) {
         Object v = add.value() instanceof Ref target ? ids[target.slot()] : add.value();
         List<Datom> held =
-            present == null || plan.functionsRead != null || !Ref.within(v).isEmpty()
+            present == null || plan.read != null || !Ref.within(v).isEmpty()
                 ? null
                 : present.facts(e, add.attribute().id());
         if (held == null || held.stream().noneMatch(fact -> Values.compare(fact.v(), v) == 0)) {

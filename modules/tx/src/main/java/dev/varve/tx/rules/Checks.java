@@ -5,16 +5,20 @@ import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
 import dev.varve.model.ConflictException;
 import dev.varve.model.Datom;
+import dev.varve.model.Frame;
 import dev.varve.model.Ids;
 import dev.varve.model.Keyword;
 import dev.varve.model.Symbol;
+import dev.varve.model.VarveException;
 import dev.varve.runtime.Unit;
 import dev.varve.tx.AttributePredicate;
 import dev.varve.tx.EntityPredicate;
 import dev.varve.tx.Place;
+import dev.varve.tx.Verdicts;
 import dev.varve.tx.functions.Calls;
 import dev.varve.tx.functions.FunctionRunner;
 import dev.varve.tx.functions.Isolation;
+import dev.varve.tx.reads.Reading;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -25,10 +29,12 @@ import java.util.Objects;
 
 /** Attribute predicates and entity specs. */
 final class Checks {
+  private record Test(Symbol predicate, Change change) {}
+
   private Checks() {}
 
   /** Returns the predicates of each attribute that has any, and that some changes assert. */
-  static Map<Integer, List<Symbol>> predicates(Reads reads, List<Change> changes) {
+  private static Map<Integer, List<Symbol>> predicates(Reads reads, List<Change> changes) {
     Map<Integer, List<Symbol>> predicates = new HashMap<>();
     BitSet seen = new BitSet();
     for (Change change : changes) {
@@ -44,28 +50,50 @@ final class Checks {
     return predicates;
   }
 
+  /** Tells whether a predicate has to test a number that the transaction gets only in its turn. */
+  static boolean testNewId(Reads reads, List<Change> changes) {
+    Map<Integer, List<Symbol>> predicates = predicates(reads, changes);
+    return changes.stream()
+        .anyMatch(change -> !of(predicates, change).isEmpty() && Checked.hasNewId(reads, change));
+  }
+
   /** Checks each newly asserted value, derived or not, against its attribute's predicates. */
-  static void values(
-      FunctionRunner minder,
-      Reads reads,
-      List<Change> changes,
-      Map<Integer, List<Symbol>> predicates) {
-    if (!predicates.isEmpty()) {
-      minder.run(
-          reads.reading,
-          calls -> {
-            Map<Symbol, Integer> passed = new HashMap<>();
-            for (Change change : changes) {
-              for (Symbol name : of(predicates, change)) {
-                passed.computeIfAbsent(
-                    name, unused -> passing(calls, name, change, predicates, changes));
-                if (passed.merge(name, -1, Integer::sum) < 0) {
-                  value(calls, name, change);
-                }
-              }
-            }
-            return Unit.UNIT;
-          });
+  static void values(FunctionRunner minder, Reads reads, Plan plan, List<Change> changes) {
+    Map<Integer, List<Symbol>> predicates = predicates(reads, changes);
+    if (predicates.isEmpty()) {
+      return;
+    }
+    Checked checked = plan.checked();
+    List<Test> tests = new ArrayList<>();
+    VarveException known = null;
+    try {
+      for (Change change : changes) {
+        for (Symbol name : of(predicates, change)) {
+          if (!checked.hasPassed(name, change)) {
+            tests.add(new Test(name, change));
+          }
+        }
+      }
+    } catch (VarveException e) {
+      known = e;
+    }
+    if (!tests.isEmpty()) {
+      giveUpIfHurried(reads, checked.valuesAreSlow);
+      long startNs = minder.nowNs();
+      try {
+        minder.run(reads.reading, calls -> test(calls, tests, checked));
+      } finally {
+        checked.valuesAreSlow = plan.wasSlow(minder.nowNs() - startNs);
+      }
+    }
+    if (known != null) {
+      throw known;
+    }
+  }
+
+  private static void giveUpIfHurried(Reads reads, boolean isSlow) {
+    if (isSlow && reads.reading != null && reads.reading.isHurried()) {
+      throw reads.reading.giveUp();
     }
   }
 
@@ -73,23 +101,36 @@ final class Checks {
     return change.added() ? predicates.getOrDefault(change.a(), List.of()) : List.of();
   }
 
-  /** Counts a predicate's first values that are known to pass. The next is tested by itself. */
-  private static int passing(
-      Calls calls,
-      Symbol name,
-      Change first,
-      Map<Integer, List<Symbol>> predicates,
-      List<Change> changes) {
-    if (!(calls.extensions().attributePredicate(name, first.place())
-        instanceof Isolation.Batched batched)) {
-      return 0;
+  private static Unit test(Calls calls, List<Test> tests, Checked checked) {
+    Map<Symbol, Integer> passed = new HashMap<>();
+    for (Test test : tests) {
+      passed.computeIfAbsent(test.predicate, unused -> passing(calls, test, tests));
+      try {
+        if (passed.merge(test.predicate, -1, Integer::sum) < 0) {
+          value(calls, test.predicate, test.change);
+        }
+      } catch (VarveException e) {
+        checked.fail(test.predicate, test.change, e);
+        throw e;
+      }
+      checked.pass(test.predicate, test.change);
     }
+    return Unit.UNIT;
+  }
+
+  /** Counts a predicate's first values that are known to pass. The next is tested by itself. */
+  private static int passing(Calls calls, Test first, List<Test> tests) {
+    Place place = first.change.place();
     List<Object> values =
-        changes.stream()
-            .filter(change -> of(predicates, change).contains(name))
-            .map(Change::v)
+        tests.stream()
+            .filter(test -> test.predicate.equals(first.predicate))
+            .map(test -> test.change.v())
             .toList();
-    return calls.guarded(name.text(), first.place(), () -> batched.passing(values));
+    return values.size() > 1
+            && calls.extensions().attributePredicate(first.predicate, place)
+                instanceof Isolation.Batched batched
+        ? calls.guarded(first.predicate.text(), place, () -> batched.passing(values))
+        : 0;
   }
 
   private static void value(Calls calls, Symbol name, Change change) {
@@ -105,8 +146,69 @@ final class Checks {
     }
   }
 
+  /**
+   * Checks a plan's entities against their specs. These see the transaction's new numbers, so only
+   * a slow run's verdict is used again.
+   */
+  static void specs(
+      FunctionRunner minder,
+      Reads reads,
+      Plan plan,
+      Resolver resolver,
+      List<Change> changes,
+      Frame frame) {
+    Checked checked = plan.checked();
+    Checked.Specs known = checked.slowSpecs;
+    Reading reading = reads.reading;
+    if (known != null
+        && reading != null
+        && known.shown().equals(Checked.shown(reads, plan, resolver, changes))
+        && reading.includes(known.read())) {
+      if (known.refusal() != null) {
+        throw known.refusal();
+      }
+      return;
+    }
+    giveUpIfHurried(reads, known != null);
+    Db after = reads.guard.seenAfter(frame);
+    long startNs = minder.nowNs();
+    VarveException refusal = null;
+    boolean hasVerdict = false;
+    try {
+      minder.run(
+          reading,
+          calls -> {
+            try {
+              entities(calls, after, plan.ensures, resolver);
+            } finally {
+              if (reading != null && !calls.isRepeatable()) {
+                reading.markUnrepeatable();
+              }
+            }
+            return Unit.UNIT;
+          });
+      hasVerdict = true;
+    } catch (VarveException e) {
+      refusal = e;
+      hasVerdict = Verdicts.isVerdict(e);
+      throw e;
+    } finally {
+      boolean isSlow = plan.wasSlow(minder.nowNs() - startNs);
+      checked.slowSpecs =
+          !isSlow || reading == null
+              ? null
+              : new Checked.Specs(
+                  hasVerdict && !reading.hasGivenUp()
+                      ? Checked.shown(reads, plan, resolver, changes)
+                      : List.of(),
+                  reading,
+                  refusal);
+    }
+  }
+
   /** Goes a family at a time, since each has to be joined with the transaction to be read. */
-  static void entities(Calls calls, Db after, List<Plan.Ensure> ensures, Resolver resolver) {
+  private static void entities(
+      Calls calls, Db after, List<Plan.Ensure> ensures, Resolver resolver) {
     Map<Long, List<Datom>> specs = new HashMap<>(Map.of(Ids.NONE, List.of()));
     for (Plan.Ensure ensure :
         ensures.stream()

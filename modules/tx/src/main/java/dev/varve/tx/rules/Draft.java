@@ -110,7 +110,7 @@ public final class Draft {
   static boolean isPossible(Reads reads, Plan plan, List<Change> changes, boolean passed) {
     // An entity's predicate sees the new numbers, so one that is quick runs again in its turn.
     if ((plan.readsWholeEntities() && reads.reading == null)
-        || !(plan.ensures.isEmpty() || (passed && plan.checksSlowly))) {
+        || !(plan.ensures.isEmpty() || (passed && plan.checked().slowSpecs != null))) {
       return false;
     }
     long firstNew = Ids.of(reads.db.nextFamily(), 0);

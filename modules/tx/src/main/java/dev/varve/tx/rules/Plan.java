@@ -9,6 +9,7 @@ import dev.varve.model.TxRequest;
 import dev.varve.model.VarveException;
 import dev.varve.model.Viewer;
 import dev.varve.tx.Place;
+import dev.varve.tx.functions.FunctionRunner;
 import dev.varve.tx.reads.Answers;
 import dev.varve.tx.reads.Reading;
 import java.util.ArrayList;
@@ -118,11 +119,14 @@ public final class Plan {
 
   @Nullable ExplicitInstant instant;
 
-  /** Whether it rests on facts of its database, besides those of {@link #functionsRead}. */
-  boolean readFacts;
+  /** Whether it rests on facts that no reading has noted. */
+  boolean holdsOnlyAtBasis;
 
-  /** Is set if it called functions. */
-  @Nullable Reading functionsRead;
+  /** Is set if making it took facts, as functions and changes of the policy do. */
+  @Nullable Reading read;
+
+  /** Is made once it has a predicate. */
+  @Nullable Checked checked;
 
   /** The verdict that planning met, if that was slow or final. It then has no operations. */
   @Nullable VarveException refusal;
@@ -130,10 +134,8 @@ public final class Plan {
   /** A verdict that it met beside the serial stage, on a database that it could have followed. */
   @Nullable VarveException verdict;
 
-  /** Whether its functions, or its predicates, were slow when they last ran. */
+  /** Whether its functions were slow when they last ran. */
   boolean callsSlowly;
-
-  boolean checksSlowly;
 
   /** Whether it has been {@link Turns#prepare prepared} since its turn sent it back. */
   boolean isPrepared;
@@ -182,8 +184,8 @@ public final class Plan {
   Plan refused(TxRequest request, VarveException why) {
     Plan refused = new Plan(basisT, request, digest, viewer, guards, this);
     refused.refusal = why;
-    refused.readFacts = readFacts;
-    refused.functionsRead = functionsRead;
+    refused.holdsOnlyAtBasis = holdsOnlyAtBasis;
+    refused.read = read;
     refused.callsSlowly = callsSlowly;
     return refused;
   }
@@ -196,9 +198,7 @@ public final class Plan {
    */
   public boolean holdsAt(Reading now, long rulesT) {
     return basisT >= now.t()
-        || (hasRulesOf(rulesT)
-            && !readFacts
-            && (functionsRead == null || now.repeats(functionsRead)));
+        || (hasRulesOf(rulesT) && !holdsOnlyAtBasis && (read == null || now.repeats(read)));
   }
 
   /** Returns what applying it will throw, for any database at which it {@link #holdsAt holds}. */
@@ -208,22 +208,37 @@ public final class Plan {
 
   /** Tells whether its turn will probably find that its draft stands, and so be short. */
   public boolean mayStand(long rulesT, RecentChanges recent) {
-    return !readFacts && draft != null && draft.stands(rulesT, recent);
+    return (read == null || read.isRepeatable()) && draft != null && draft.stands(rulesT, recent);
   }
 
   /** Tells whether its predicates were slow when they last ran. */
   public boolean checksSlowly() {
-    return checksSlowly;
+    return checked != null && checked.isSlow();
   }
 
-  /** Tells whether it needs the room that only one request at a time may have. */
-  public boolean isHeavy() {
-    return answers.isHeavy();
+  Checked checked() {
+    checked = checked == null ? new Checked() : checked;
+    return checked;
   }
 
-  /** Tells whether its functions or predicates are too slow to run again in its turn. */
-  public boolean isSlow() {
-    return callsSlowly || checksSlowly;
+  /**
+   * Tells whether some work was slow, and notes it if so. A resend then hears this plan's verdict,
+   * so ask only if a function, a predicate or a survey ran: any thread can stall.
+   */
+  boolean wasSlow(long tookNs) {
+    boolean isSlow = tookNs >= FunctionRunner.QUICK.toNanos();
+    wasSlow |= isSlow;
+    return isSlow;
+  }
+
+  /** Returns the room that it needs for what it reads, as far as that is known. */
+  public Answers.Room wantedRoom() {
+    return answers.wanted();
+  }
+
+  /** Tells whether it has been refused beside the serial stage. */
+  public boolean hasVerdict() {
+    return verdict != null;
   }
 
   /** Tells whether its functions, its predicates or a survey took long. */
@@ -233,7 +248,7 @@ public final class Plan {
 
   /** Returns what its last rehearsal left, if that can go on without this plan. */
   public @Nullable Draft draft() {
-    return readFacts || functionsRead != null || draft == null || draft.read != null ? null : draft;
+    return holdsOnlyAtBasis || read != null || draft == null || draft.read != null ? null : draft;
   }
 
   /** Tells whether the schema that this plan was read against still holds. */

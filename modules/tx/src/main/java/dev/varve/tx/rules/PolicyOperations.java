@@ -43,7 +43,6 @@ final class PolicyOperations {
     this.reader = reader;
     this.place = place;
     plan.changesPolicy = true;
-    plan.readFacts = true;
     // Their errors tell of facts that may be hidden, so this comes first.
     if (plan.viewer != null && !plan.viewer.admin()) {
       throw place.locate(needsAdmin());

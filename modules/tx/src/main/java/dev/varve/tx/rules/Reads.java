@@ -87,6 +87,7 @@ final class Reads {
   }
 
   private static final int CHANGE_BYTES = 48;
+  private static final int ENTITY_BYTES = 256;
 
   final Db db;
 
@@ -337,8 +338,17 @@ final class Reads {
   /** Counts a stored value that the transaction holds in order to retract it. */
   void retracting(Object v) {
     retractedBytes += CHANGE_BYTES + HeapSize.ofValue(v);
-    // Many are rehearsed at once, but only one is heavy, and only one is in its turn.
-    if (reading != null && !reading.isInTurn() && !answers.mayHold(retractedBytes)) {
+    requireRoom(retractedBytes);
+  }
+
+  /** Takes how many entities a deletion has reached, so that a large one stops to get its room. */
+  void reached(int entities) {
+    requireRoom((long) entities * ENTITY_BYTES);
+  }
+
+  private void requireRoom(long bytes) {
+    // Many are rehearsed at once, but only one is in its turn.
+    if (reading != null && !reading.isInTurn() && !answers.mayHold(bytes)) {
       throw reading.giveUp();
     }
   }

@@ -128,6 +128,7 @@ final class Retractions {
         }
         Place earlier = going.putIfAbsent(e, place);
         if (earlier == null) {
+          reads.reached(going.size());
           for (Datom fact : db.facts(e)) {
             tally.add(fact.v());
             if (db.schema().attributeOf(fact.a()).component()

@@ -61,17 +61,10 @@ public final class Turns {
     Answers answers = earlier == null ? new Answers() : earlier.answers;
     int operations = request.body().length / BYTES_PER_OPERATION;
     Reading reading = Reading.inTurn(db, live, answers, operations);
-    if (earlier != null && earlier.isPrepared && earlier.checksSlowly && earlier.draft == null) {
-      // It can have no draft, so its predicates count only if they run now.
-      reading.bePatient();
-    }
     try {
       Plan plan = planInTurn(reading, request, earlier, rulesT, stamp.author().viewer());
-      boolean isLong = request.body().length > LONG_BYTES;
-      // Slow work is done here only if doing it beside has not been enough.
-      boolean goesBack =
-          plan.isPrepared ? plan.checksSlowly && plan.draft != null : plan.checksSlowly || isLong;
-      if (goesBack && !TxRules.stands(plan, reading, recent)) {
+      // Long work is done here only if doing it beside has not been enough.
+      if (!plan.isPrepared && isLong(request) && !TxRules.stands(plan, reading, recent)) {
         return Optional.empty();
       }
       plan.surveys.mustBeAhead = true;
@@ -125,12 +118,23 @@ public final class Turns {
     if (earlier != null && earlier.verdict != null) {
       throw earlier.verdict;
     }
-    if (encoded.body().length > LONG_BYTES || (earlier != null && earlier.callsSlowly)) {
+    boolean isPrepared = earlier != null && earlier.isPrepared;
+    if ((isLong(encoded) && !isPrepared) || (earlier != null && earlier.callsSlowly)) {
       throw reading.giveUp();
     }
     TxRequest request = encoded.decode();
-    return rules.parse(
-        db, reading, rules.blank(db, request, encoded.digest(), viewer, earlier), request);
+    Plan plan = rules.blank(db, request, encoded.digest(), viewer, earlier);
+    keepChecked(earlier, plan, rulesT);
+    plan.isPrepared = isPrepared;
+    return rules.parse(db, reading, plan, request);
+  }
+
+  private static boolean isLong(EncodedRequest request) {
+    return request.body().length > LONG_BYTES;
+  }
+
+  private static void keepChecked(@Nullable Plan earlier, Plan plan, long rulesT) {
+    plan.checked = earlier != null && earlier.hasRulesOf(rulesT) ? earlier.checked : null;
   }
 
   /**
@@ -139,7 +143,6 @@ public final class Turns {
    *
    * @param db has every transaction before the turn that it missed
    * @param stamp as in that turn
-   * @param isHeavy whether it may take the room that only one request at a time may have
    */
   public Plan prepare(
       Db db,
@@ -148,21 +151,23 @@ public final class Turns {
       long rulesT,
       Stamp stamp,
       RecentChanges recent,
-      boolean isHeavy) {
-    if (earlier != null && isHeavy) {
-      earlier.answers.allowHeavy();
+      Answers.Room room) {
+    if (earlier != null) {
+      earlier.answers.allow(room);
     }
     Plan plan = earlier;
     if (plan == null || !plan.holdsAt(beside(db, plan), rulesT)) {
       TxRequest request = encoded.decode();
       plan = rules.blank(db, request, encoded.digest(), stamp.author().viewer(), earlier);
+      plan.answers.allow(room);
+      keepChecked(earlier, plan, rulesT);
       try {
         plan = rules.parse(db, beside(db, plan), plan, request);
       } catch (VarveException e) {
         if (!Verdicts.isVerdict(e)) {
           throw e;
         }
-        plan.readFacts = true;
+        plan.holdsOnlyAtBasis = true;
         plan = plan.refused(request, e);
       }
     }
@@ -182,6 +187,9 @@ public final class Turns {
       long unused = rules.savedAs(beside(db, plan).db(), plan.key);
     }
     beside(present.latest(), plan).catchUp();
+    Reading latest = beside(present.latest(), plan);
+    // These move its footprints on, so that its turn has only the last moments to look through.
+    var unused = plan.holdsAt(latest, rulesT) && TxRules.stands(plan, latest, recent);
     plan.isPrepared = true;
     return plan;
   }

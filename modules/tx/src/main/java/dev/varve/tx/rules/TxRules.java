@@ -19,7 +19,6 @@ import dev.varve.model.Instants;
 import dev.varve.model.Position;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
-import dev.varve.model.Symbol;
 import dev.varve.model.TxRequest;
 import dev.varve.model.TxResult;
 import dev.varve.model.VarveException;
@@ -31,10 +30,12 @@ import dev.varve.tx.Declared;
 import dev.varve.tx.Limits;
 import dev.varve.tx.Verdicts;
 import dev.varve.tx.cache.CurrentValueCache;
+import dev.varve.tx.functions.Calls;
 import dev.varve.tx.functions.Extensions;
 import dev.varve.tx.functions.FunctionRunner;
 import dev.varve.tx.functions.Isolation;
 import dev.varve.tx.protocol.EncodedRequest;
+import dev.varve.tx.reads.Answers;
 import dev.varve.tx.reads.Reading;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -44,6 +45,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -243,23 +245,25 @@ public final class TxRules {
   Plan parse(Db plain, @Nullable Reading reading, Plan plan, TxRequest request) {
     Db db = reading == null ? plain : reading.db();
     if (Parser.callsFunctions(request.data())) {
-      plan.functionsRead = reading;
-      plan.readFacts = reading == null;
-      long startNs = nowNs();
+      restOn(reading, plan);
+      AtomicReference<@Nullable Calls> made = new AtomicReference<>();
       try {
         minder.run(
             reading,
             calls -> {
+              made.set(calls);
               try {
                 new Parser(db, calls, plan).request(request);
               } finally {
-                plan.readFacts |= !calls.isRepeatable();
+                if (reading != null && !calls.isRepeatable()) {
+                  reading.markUnrepeatable();
+                }
               }
               return Unit.UNIT;
             });
-        plan.callsSlowly = wasSlow(plan, startNs);
+        plan.callsSlowly = wereSlow(made.get(), plan);
       } catch (VarveException e) {
-        plan.callsSlowly = wasSlow(plan, startNs) || isOverrun(e);
+        plan.callsSlowly = wereSlow(made.get(), plan) || isOverrun(e);
         if (!Verdicts.isVerdict(e) || !plan.callsSlowly) {
           throw e;
         }
@@ -267,25 +271,22 @@ public final class TxRules {
       }
     } else {
       new Parser(db, null, plan).request(request);
+      if (plan.changesPolicy) {
+        restOn(reading, plan);
+      }
     }
     plan.asserts.sort(Plan.Assert.ORDER);
     plan.answers.allowFor(plan.size());
     return plan;
   }
 
-  private long nowNs() {
-    return host == null ? 0 : host.nowNs();
+  private static void restOn(@Nullable Reading reading, Plan plan) {
+    plan.read = reading;
+    plan.holdsOnlyAtBasis = reading == null;
   }
 
-  /**
-   * Tells whether a plan's work that began then was slow, and notes it if so. A resend then hears
-   * this plan's verdict, so ask only if a function, a predicate or a survey ran: any thread can
-   * stall.
-   */
-  private boolean wasSlow(Plan plan, long startNs) {
-    boolean isSlow = nowNs() - startNs > FunctionRunner.QUICK.toNanos();
-    plan.wasSlow |= isSlow;
-    return isSlow;
+  private static boolean wereSlow(@Nullable Calls calls, Plan plan) {
+    return calls != null && plan.wasSlow(calls.spentNs());
   }
 
   /** Returns null unless these are a writer's rules. */
@@ -369,7 +370,7 @@ public final class TxRules {
 
   /** Returns a plan's {@link BusiestFamily}, which before its rehearsal is a guess. */
   public long busiestFamily(Plan plan, RecentChanges recent) {
-    return plan.busiestFamily != null && plan.functionsRead == null
+    return plan.busiestFamily != null && plan.read == null
         ? plan.busiestFamily
         : BusiestFamily.expected(plan, present, recent);
   }
@@ -428,7 +429,7 @@ public final class TxRules {
     SchemaRules rules = new SchemaRules(reads.db, extensions, plan.definesBuiltIns);
     SchemaRights.check(reads.db, toSchema, author);
     rules.check(toSchema);
-    long startNs = nowNs();
+    long startNs = minder.nowNs();
     try {
       Schema schema = db.schema().with(datoms(changes, db.t() + 1));
       new Declarations(reads, plan, schema, rules, changes).survey(db);
@@ -437,7 +438,7 @@ public final class TxRules {
         constraint.survey(reads(db, null, plan), plan.surveys, changes);
       }
     } finally {
-      wasSlow(plan, startNs);
+      plan.wasSlow(minder.nowNs() - startNs);
     }
   }
 
@@ -469,15 +470,13 @@ public final class TxRules {
    */
   private boolean tryPredicates(
       Reads reads, Plan plan, Resolver resolver, List<Change> changes, boolean keepsSchema) {
-    Map<Integer, List<Symbol>> predicates = Checks.predicates(reads, changes);
-    long startNs = nowNs();
     try {
-      Checks.values(minder, reads, changes, predicates);
+      Checks.values(minder, reads, plan, changes);
       if (keepsSchema && !plan.ensures.isEmpty()) {
         long now = host == null ? 0 : host.wallMicros();
         long instant = plan.instant == null ? now : plan.instant.micros();
         Frame frame = frame(plan, changes, reads.db.t() + 1, instant, "", Map.of());
-        ensure(reads, frame, plan, resolver);
+        Checks.specs(minder, reads, plan, resolver, changes, frame);
       }
       return true;
     } catch (VarveException e) {
@@ -485,9 +484,6 @@ public final class TxRules {
         throw e;
       }
       return false;
-    } finally {
-      plan.checksSlowly =
-          !(predicates.isEmpty() && plan.ensures.isEmpty()) && wasSlow(plan, startNs);
     }
   }
 
@@ -498,7 +494,7 @@ public final class TxRules {
    */
   public Outcome apply(Db db, Plan plan, Stamp stamp, RecentChanges recent) {
     plan.surveys.mustBeAhead = false;
-    plan.answers.allowHeavy();
+    plan.answers.allow(Answers.Room.LARGE);
     return apply(db, beside(db, plan), plan, stamp, recent).orElseThrow();
   }
 
@@ -568,10 +564,13 @@ public final class TxRules {
         toSchema.add(change);
       }
     }
-    Map<Integer, List<Symbol>> predicates = Checks.predicates(reads, changes);
-    long startNs = nowNs();
-    Checks.values(minder, reads, changes, predicates);
-    plan.checksSlowly = !predicates.isEmpty() && wasSlow(plan, startNs);
+    if (plan.isPrepared
+        && plan.checksSlowly()
+        && reads.reading != null
+        && needsPatience(reads, changes, toSchema)) {
+      reads.reading.bePatient();
+    }
+    Checks.values(minder, reads, plan, changes);
     Frame frame = frame(plan, changes, t, instant, stamp.checkedAuthor(), tempids(plan, resolver));
     Declarations declarations = null;
     if (!toSchema.isEmpty()) {
@@ -601,9 +600,7 @@ public final class TxRules {
       return null;
     }
     if (!plan.ensures.isEmpty()) {
-      startNs = nowNs();
-      ensure(reads, frame, plan, resolver);
-      plan.checksSlowly |= wasSlow(plan, startNs);
+      Checks.specs(minder, reads, plan, resolver, changes, frame);
     }
     return new Judged(changes, resolver, frame, !toSchema.isEmpty() || plan.changesPolicy);
   }
@@ -617,17 +614,12 @@ public final class TxRules {
     }
   }
 
-  private void ensure(Reads reads, Frame frame, Plan plan, Resolver resolver) {
-    Db after = reads.guard.seenAfter(frame);
-    minder.run(
-        reads.reading,
-        calls -> {
-          Checks.entities(calls, after, plan.ensures, resolver);
-          if (reads.reading != null && !calls.isRepeatable()) {
-            reads.reading.markUnrepeatable();
-          }
-          return Unit.UNIT;
-        });
+  /** Tells whether what slow predicates have said may never hold, so that they run in its turn. */
+  private static boolean needsPatience(Reads reads, List<Change> changes, List<Change> toSchema) {
+    return reads.guard.readsRecords()
+        || !toSchema.isEmpty()
+        || changes.stream().anyMatch(change -> Ids.isTransaction(change.e()))
+        || Checks.testNewId(reads, changes);
   }
 
   private static boolean namesNewIds(Db db, List<Change> changes) {
