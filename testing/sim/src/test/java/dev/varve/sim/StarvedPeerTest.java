@@ -67,7 +67,11 @@ class StarvedPeerTest {
       stage.world.runFor(Duration.ofSeconds(2));
       starve(stage, 10, SHORT);
       stage.rig.host("r1").pause();
+      double hedges = stage.rig.figure("p1", "peer_relay_hedges");
       List<CompletableFuture<?>> reads = starve(stage, 40, SHORT);
+      assertThat(stage.rig.figure("p1", "peer_relay_hedges") - hedges).isGreaterThanOrEqualTo(15);
+      // A peer takes this long to see what came during a pause, so any slice may miss an answer.
+      stage.world.runFor(Duration.ofMillis(1));
       assertThat(reads.subList(0, 15)).allMatch(CompletableFuture::isDone);
       reads.forEach(stage.world::await);
       assertThat(stage.rig.figure("p1", "segment_client_requests")).as("to storage").isZero();
