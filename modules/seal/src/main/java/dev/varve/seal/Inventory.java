@@ -46,7 +46,7 @@ final class Inventory {
   /** Or more values, of which a search may have to fetch each one's key. */
   private static final int MOST_VALUES = 1_000;
 
-  private static final int MOST_VALUES_OF_A_SEARCH = 100;
+  private static final int MOST_VALUES_OF_A_SEARCH = 10;
 
   private static final String ADD_LOST =
       "INSERT INTO varve_seal.keys (subject) SELECT unnest(?) ON CONFLICT (subject) DO NOTHING";
