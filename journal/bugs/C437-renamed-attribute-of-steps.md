@@ -6,7 +6,7 @@ A model that read the fixes of erasure.
 
 ## How it showed
 
-It was only read: the transaction that adds a release's new attribute also defines the old names, which conflicts with a rename.
+The transaction that adds a release's new attribute also defined the old names. After a rename it was a `conflict`, and so was every step.
 
 ## Cause
 

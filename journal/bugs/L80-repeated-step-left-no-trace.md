@@ -31,4 +31,4 @@ One transaction for each repeated call, which so needs Varve's writer, and one m
 
 ## Tests
 
-`SealModelTest` now fails steps without a standby, backs up, fails over, repeats and restores. On real processes, `erase_again_lost`.
+`SealModelTest` now fails steps without a standby, backs up, fails over, repeats and restores. With the repeats taken out, one of its two seeds fails. On real processes, `erase_again_lost`.

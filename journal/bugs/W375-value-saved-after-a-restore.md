@@ -25,6 +25,16 @@ While no value of a subject is saved, nothing knows that it had a key, and it ca
 
 Each sealed value is read and opened once more, in batches of about 1,000, by a process that seals or searches. Such a process also reads the new values of every `bytes` attribute. A sweep no longer reads a day's values.
 
+[A program](../experiments/erasure/README.md) sealed 3,000 new people, and searched after each hundred. It ran twice on each version, on three cores of an overloaded machine.
+
+| Median, ms | Before | Now |
+| --- | --- | --- |
+| `seal` | 2.2, 2.6 | 2.4, 2.4 |
+| `find`, just after 100 new values | 6.0, 6.7 | 26, 22 |
+
+In the first of those runs a search left up to 100 values uncompared, and so paid for them every time. It now compares at more than 10.
+Reading the newest value took 0.4 to 148 ms among 300,000. If the mark lies inside a large merged run, a process's first call may have to read that run's values, and can time out meanwhile. That was not tried.
+
 ## Tests
 
 `SealModelTest` now saves values late. In `SealFaultsTest`, `aValueThatWasSealedBeforeARestoreAndSavedAfterItIsFoundAtOnce` and `aLateValueIsFoundAmongMoreThanASearchLeavesUncompared`.

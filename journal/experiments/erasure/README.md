@@ -10,3 +10,5 @@ cost parties          # opens three names and three addresses
 cost notes            # and nine notes
 cost parties writes   # 300 reads a second, while another thread commits
 ```
+
+[SealCost.java](SealCost.java) made the figures of [W375](../../bugs/W375-value-saved-after-a-restore.md). Compile it against the test classes of `modules/cli`, and run it with `3000 find`.
