@@ -48,6 +48,31 @@ Some texts have two readings, and the refusal now gives both. A stage's fee for 
 
 A default with a point first stayed a decimal in any arithmetic. That made 10 and 10.0 two groups (W384). It takes the stored type again, and only a division that would drop its fraction is refused.
 
+## Fees and rates
+
+A third test found five more short totals (W395 and W397). Each had a number that is no fact: a constant, an argument or a given row. A fact has its entity, but nothing says whose such a number is.
+The check had a list of the ways to find that out, and passed any other. Now it has two bounds:
+
+- The *narrowest* source is what `Trace` finds, as before. None may have two rows, or another aggregate would multiply it.
+- The *widest* adds every variable that the number may count for (`Pickers`). No row may have two of those.
+
+So a total is answered only where both readings agree. Otherwise the refusal gives both, and `:with` says which is meant.
+The widest starts from the columns of a given row, the arguments of branches that have numbers of their own, or, for a constant with no `:with`, all variables.
+It takes whatever leads to those, and whatever lies on any way between them and a variable of `:with`. What hangs on one variable only narrows the matches down, and is left out.
+
+A branch's number is now its own in any function, but for the digits of `round`, an index and a default. That holds for an argument too, and passes to the rules that call it.
+
+`TotalsTest` now composes such totals from a way to a name, a way to pick by it, a filter and a body that hides them. It failed each of these attempts:
+
+| Attempt | What it missed |
+| --- | --- |
+| Follow only from a value to its entity, and on to those that refer to it | A join by value, which has no direction |
+| Add the shortest way to `:with` | Any clause that has both ends is a shorter one |
+| Stop beside any variable of `:with` | A filter on a many-valued attribute hid the way to the covers |
+| One source for both checks | A wider source let another aggregate's rows multiply a fee |
+
+To watch every variable was rejected without a trial, since any filter with two matches would refuse a right total, and advise a wrong one.
+
 ## Inputs
 
 `Reader` tried each reading of an input until one suited every clause, so a further clause could change the winner. Now the closest want decides, every other must agree, and numbers that share a variable are widened to one type.

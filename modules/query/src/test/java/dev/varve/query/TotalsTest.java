@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class TotalsTest {
   private static final int SEEDS = Integer.getInteger("seeds", 30);
-  private static final int QUERIES_A_SEED = 25;
+  private static final int QUERIES_A_SEED = 40;
   private static final int MOST_REMEDIES = 6;
   private static final Pattern ADVICE = Pattern.compile("write :with ([ ?\\w]+)$");
   private static final Pattern ALONE =
@@ -50,6 +50,12 @@ class TotalsTest {
        {:db/ident :claim/lines :db/valueType "tuple" :db/tupleTypes ["long" "bigdec"] :db/cardinality "many"}
        {:db/ident :claim/stage :db/valueType "ref" :db/cardinality "one"}
        {:db/ident :claim/after :db/valueType "ref" :db/cardinality "one"}
+       {:db/ident :claim/marks :db/valueType "string" :db/cardinality "many"}
+       {:db/ident :claim/covers :db/valueType "ref" :db/cardinality "many"}
+       {:db/ident :cover/tag :db/valueType "string" :db/cardinality "one"}
+       {:db/ident :cover/peril :db/valueType "ref" :db/cardinality "one"}
+       {:db/ident :peril/name :db/valueType "string" :db/cardinality "one"}
+       {:db/ident :peril/code :db/valueType "string" :db/cardinality "one" :db/unique "identity"}
        {:db/ident :open} {:db/ident :closed}
        {:db/ident :part/amount :db/valueType "bigdec" :db/cardinality "one"}]
       """;
@@ -69,6 +75,14 @@ class TotalsTest {
        [(grown ?c ?o ?x) [?c :claim/after ?up] (grown ?up ?o ?e) [(inc ?e) ?x]]
        [(ours ?c) [?c :claim/status :open]] [(ours ?c) [?c :claim/status :closed]]
        [(line ?n ?i ?x) [?n ?i ?x]]
+       [(peril ?c ?v ?g) [?c :claim/status :open] [?c :claim/covers ?v] [?v :cover/peril ?g]]
+       [(peril ?c ?v ?g) [?c :claim/status :closed] [?c :claim/covers ?v] [?v :cover/peril ?g]]
+       [(tag ?c ?t) [?c :claim/status :open] [?c :claim/covers ?v] [?v :cover/tag ?t]]
+       [(tag ?c ?t) [?c :claim/status :closed] [?c :claim/covers ?v] [?v :cover/tag ?t]]
+       [(numbered ?k) [?c :claim/number ?k]] [(numbered ?k) [?c :claim/number ?k] [?c :claim/after]]
+       [(share ?c ?k ?x) [?c :claim/paid ?r] [(* ?r ?k) ?x]]
+       [(double ?c ?x) [?c :claim/status :open] (share ?c 2 ?x)]
+       [(double ?c ?x) [?c :claim/status :closed] (share ?c 2 ?x)]
        [(same ?x ?y) [(identity ?x) ?y]]]
       """;
 
@@ -80,7 +94,12 @@ class TotalsTest {
       long paid,
       List<Long> fees,
       List<Long> split,
-      List<Long> parts) {}
+      List<Long> parts,
+      List<String> covers) {
+    List<String> tags() {
+      return covers.stream().distinct().toList();
+    }
+  }
 
   /**
    * A way to some amounts, in which {@code #} stands for the number of its column.
@@ -97,6 +116,8 @@ class TotalsTest {
   /** Beside another route, it would count for that one's entities too. */
   private static final Route FLAT_FEE =
       new Route("(ours ?c) [(ground 7) ?x#]", "", c -> List.of(7L));
+
+  private static final List<String> PERILS = List.of("fire", "theft", "hail");
 
   private static final List<Step> STEPS =
       List.of(
@@ -176,10 +197,30 @@ class TotalsTest {
     String rounded = "[?c :claim/paid ?r] [(round ?r 2) ?x#]";
     String orElse = "[(get-else $ ?c :claim/paid 0) ?x#]";
     String twice = "[?c :claim/paid ?r] [(* ?r 2) ?x#]";
+    String capped = "[?c :claim/paid ?r] [(min ?r 3) ?x#]";
     String less =
         "[?c :claim/%s ?a] [?c :claim/%s ?b] [(- ?a ?b) ?d] [?c :claim/paid ?p] [(max ?d ?p) ?x#]";
     return List.of(
         new Route(stage + "[?e# :db/ident ?s#] [$fees ?s# ?x#]", "", fee),
+        new Route(
+            overlapping.formatted("(share ?c 2 ?x#)", "(share ?c 2 ?x#)"),
+            null,
+            c -> Collections.nCopies(c.open ? 2 : 1, 2 * c.paid)),
+        new Route(
+            overlapping.formatted("(double ?c ?x#)", "(double ?c ?x#)"),
+            null,
+            c -> Collections.nCopies(c.open ? 2 : 1, 2 * c.paid)),
+        new Route(
+            "[(ground 2) ?k#] "
+                + overlapping
+                    .replace("[?c ?x#]", "[?c ?k# ?x#]")
+                    .formatted("(share ?c ?k# ?x#)", "(share ?c ?k# ?x#)"),
+            null,
+            c -> Collections.nCopies(c.open ? 2 : 1, 2 * c.paid)),
+        new Route(
+            overlapping.formatted(capped, capped),
+            null,
+            c -> Collections.nCopies(c.open ? 2 : 1, 3L)),
         new Route(
             stage
                 + """
@@ -277,6 +318,87 @@ class TotalsTest {
             c -> List.of(c.paid * openFee, c.paid * closedFee)));
   }
 
+  /**
+   * Draws a fee or a rate for each of a claim's tags or covers: a way to their names, a way to pick
+   * by name, and a body to hold them. Beside another route, it could be for the perils alone.
+   */
+  private Route picked() {
+    String covers = "[?c :claim/covers ?v#] ";
+    String peril = covers + "[?v# :cover/peril ?g#] ";
+    String names =
+        pick(
+            List.of(
+                "[?c :claim/marks ?t#]",
+                covers + "[?v# :cover/tag ?t#]",
+                peril + "[?g# :peril/name ?t#]",
+                peril + "[?g# :peril/code ?t#]",
+                peril + "[?g# :peril/name ?u#] [(str ?u#) ?t#]",
+                covers + "[?v# :cover/tag ?u#] [?g# :peril/name ?u#] [?g# :peril/code ?t#]",
+                covers
+                    + "[?v# :cover/tag ?u#] [(ground [[\"fire\" \"fire\"] [\"theft\" \"theft\"] [\"hail\" \"hail\"]]) [[?u# ?t#]]]",
+                "(peril ?c ?v# ?g#) [?g# :peril/name ?t#]",
+                covers
+                    + "[?v# :cover/tag ?u#] [?g# :peril/name ?z#] [(= ?u# ?z#)] [?g# :peril/code ?t#]",
+                "(tag ?c ?t#)"));
+    String table = "[(ground [[\"fire\" %1$dM] [\"theft\" %1$dM] [\"hail\" %2$dM]]) ";
+    String branches = "(or (and [(!= ?t# \"hail\")] %s) (and [(= ?t# \"hail\")] %s))";
+    String choice =
+        pick(
+            List.of(
+                table + "[[?t# ?k#]]]",
+                table + "[[?j# ?k#]]] [(= ?j# ?t#)]",
+                branches.formatted("[(ground %1$dM) ?k#]", "[(ground %2$dM) ?k#]")));
+    boolean isRate = random.nextBoolean();
+    String amount =
+        !isRate
+            ? choice + " [(identity ?k#) ?x#]"
+            : random.nextInt(4) == 0
+                ? branches.formatted("(share ?c %1$d ?x#)", "(share ?c %2$d ?x#)")
+                : choice + " [?c :claim/paid ?r#] [(* ?r# ?k#) ?x#]";
+    String filter = pick(List.of("", "", " [?c :claim/marks ?t#]", " [?c :claim/parts ?p#]"));
+    String all = names + " " + amount.formatted(openFee, closedFee) + filter;
+    boolean isOfTags = names.contains(":claim/marks");
+    boolean isHidden = random.nextInt(3) == 0;
+    return new Route(
+        isHidden
+            ? "(or-join [?c ?x#] (and [?c :claim/status :open] %1$s) (and [?c :claim/status :closed] %1$s))"
+                .formatted(all)
+            : all,
+        isHidden ? null : isOfTags ? "?t#" : names.contains("?v#") ? "?v#" : null,
+        c ->
+            (isOfTags ? c.tags() : c.covers)
+                .stream()
+                    .map(tag -> (tag.equals("hail") ? closedFee : openFee) * (isRate ? c.paid : 1))
+                    .toList());
+  }
+
+  @Test
+  void aConstantWithNoOwnerIsForEveryMatch() {
+    allEqual = true;
+    start(1);
+    for (String each : List.of("(numbered ?k)", "[(ground [1 2]) [?k ...]]", "[$bank ?k]")) {
+      String where = each + " [(< ?k 3)] [(ground 7) ?x]";
+      assertThat(ask("(sum ?x)", "", where)).endsWith("once: write :with ?k");
+      assertThat(ask("(sum ?x)", "?k", where)).isEqualTo("14");
+    }
+  }
+
+  /** What only narrows the claims down is not what a rate counts for. */
+  @Test
+  void aFilterBesideARateIsNotCounted() {
+    allEqual = true;
+    start(1);
+    String where =
+        """
+        [?c :claim/parts ?p] [?p :part/amount ?a] [?c :claim/status ?s] [$fees ?s ?k] [(* ?a ?k) ?x]
+        [?c :claim/marks ?t] [(ground [1 2]) [?i ...]] [?other :claim/status ?s]\
+        """;
+    long parts = claims.stream().mapToLong(claim -> claim.parts.size()).sum();
+    String filtered = where.replace(" [?other :claim/status ?s]", "");
+    assertThat(ask("(sum ?x)", "?p", filtered)).isEqualTo("" + parts * last * last);
+    assertThat(ask("(sum ?x)", "?p ?c", where)).isEqualTo("" + parts * last * last);
+  }
+
   private void check() {
     boolean byStatus = random.nextBoolean();
     List<Column> columns = new ArrayList<>();
@@ -284,7 +406,8 @@ class TotalsTest {
     List<String> right = new ArrayList<>(List.of("?c"));
     int width = random.nextInt(3) == 0 ? 2 : 1;
     for (int i = 1; i <= width; i++) {
-      Route route = width == 1 && random.nextInt(20) == 0 ? FLAT_FEE : pick(routes());
+      int sort = width == 1 ? random.nextInt(20) : -1;
+      Route route = sort == 0 ? FLAT_FEE : sort > 12 ? picked() : pick(routes());
       Step step = pick(STEPS);
       where.append((" " + route.clauses + " " + step.clauses).replace("#", "" + i));
       boolean isSum = i == 1 || random.nextBoolean();
@@ -424,10 +547,16 @@ class TotalsTest {
               amount(),
               fees,
               amounts(2),
-              amounts(1)));
+              amounts(1),
+              Stream.generate(() -> pick(PERILS)).limit(1 + random.nextInt(3)).toList()));
     }
     desk.transact(SCHEMA);
-    desk.transact(claims.stream().map(TotalsTest::opened).collect(joining(" ", "[", "]")));
+    desk.transact(
+        Stream.concat(
+                PERILS.stream()
+                    .map("{:db/id \"%1$s\" :peril/name \"%1$s\" :peril/code \"%1$s\"}"::formatted),
+                claims.stream().map(TotalsTest::opened))
+            .collect(joining(" ", "[", "]")));
     desk.transact(
         claims.stream()
             .map(c ->
@@ -442,7 +571,7 @@ class TotalsTest {
   private static String opened(Claim c) {
     return """
     {:claim/number %d :claim/status %s :claim/stage %2$s :claim/reserve %dM :claim/paid %dM :claim/fees %s
-     :claim/split %s :claim/lines [%s] :claim/parts [%s]}\
+     :claim/split %s :claim/lines [%s] :claim/parts [%s] :claim/marks %s :claim/covers [%s]}\
     """
         .formatted(
             c.number,
@@ -454,7 +583,13 @@ class TotalsTest {
             IntStream.range(0, c.split.size())
                 .mapToObj(i -> "[%d %d]".formatted(i, c.split.get(i)))
                 .collect(joining()),
-            c.parts.stream().map(part -> "{:part/amount " + part + "}").collect(joining()));
+            c.parts.stream().map(part -> "{:part/amount " + part + "}").collect(joining()),
+            Edn.print(c.tags()),
+            IntStream.range(0, c.covers.size())
+                .mapToObj(i ->
+                    "{:db/id \"%d-%d\" :cover/tag \"%3$s\" :cover/peril \"%3$s\"}"
+                        .formatted(c.number, i, c.covers.get(i)))
+                .collect(joining()));
   }
 
   /** The claims make a binary tree under number 1. */

@@ -43,6 +43,12 @@ final class Frame {
 
   final Set<Object> marks = new LinkedHashSet<>();
 
+  /** What picks a number that is no fact, such as a rate. */
+  final Set<Term> pickers = new LinkedHashSet<>();
+
+  /** The parameters that lead to those. */
+  final Set<Term> pickingParameters = new LinkedHashSet<>();
+
   /** The parameters whose values the caller has to follow. */
   final Set<Trace.Step> asks = new LinkedHashSet<>();
 
@@ -84,6 +90,17 @@ final class Frame {
     }
   }
 
+  /**
+   * Notes that the value has a number that is this body's own, even if another has an equal one.
+   */
+  void own() {
+    marks.add(this);
+  }
+
+  boolean isOwn() {
+    return marks.contains(this);
+  }
+
   /** Returns what two bodies share if the same variables name the same source in both. */
   List<Object> kind() {
     List<Object> kind = new ArrayList<>(marks);
@@ -102,6 +119,17 @@ final class Frame {
     }
     shape.add(Objects.requireNonNull(call.binding()).terms().indexOf(value));
     return shape;
+  }
+
+  static List<Term> termsOf(Clause clause) {
+    return switch (clause) {
+      case Clause.Pattern pattern -> pattern.terms();
+      case Clause.Use use -> use.args();
+      case Clause.Call call ->
+          call.binding() == null
+              ? call.args()
+              : Stream.concat(call.args().stream(), call.binding().terms().stream()).toList();
+    };
   }
 
   Term.Variable newSource() {

@@ -26,7 +26,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides what a query's totals need. Rows are a set of the variables of {@code :find} and {@code
  * :with}, so a total is right only if those rows and the sources of its values go one to one. A
- * stored value's entity has to be among the variables. The rest is left to a {@link Watch}.
+ * stored value's entity has to be among the variables. The rest is left to a {@link Watch}. Where
+ * it is not clear what a value counts for, no row may have two of the widest sources, and none of
+ * the narrowest may have two rows.
  */
 public final class Totals {
   /**
@@ -135,7 +137,9 @@ public final class Totals {
       if (trace.isLacking()) {
         lacking.put(total, trace);
       }
-      watch(head, Term.slots(trace.source()), loses(total, remedy(List.of(trace))));
+      BitSet widest = Term.slots(trace.source());
+      trace.doubted.forEach(one -> widest.set(one.slot()));
+      watch(head, widest, loses(total, remedy(List.of(trace))));
     }
     BitSet source = Term.slots(trace.source());
     source.or(Term.slots(query.groups()));
@@ -155,8 +159,8 @@ public final class Totals {
   /** A stage's fee for each claim has the same shape as a claim's reserve for each payment. */
   private String alone(Find.Aggregated total, Trace trace) {
     Predicate<Term> fits = term -> !query.groups().contains(term) && !term.equals(total.variable());
-    List<String> once = trace.named(fits);
-    Set<String> each = new LinkedHashSet<>(once);
+    List<String> once = trace.named(fits.and(term -> !trace.doubted.contains(term)));
+    Set<String> each = new LinkedHashSet<>(trace.named(fits));
     query.find().variables().stream().filter(fits).forEach(one -> each.add(one.name().text()));
     return "if that is meant, ask for it alone with :with %s. To count it once, ask for it in a query of its own, with %s"
         .formatted(
@@ -188,11 +192,12 @@ public final class Totals {
       with.addAll(named);
       if (trace.picked != null) {
         readings.add("to take each given row just once, put " + trace.picked + " in :with");
-      } else if (trace.isUnowned && named.size() > 1) {
+      }
+      if ((trace.isUnowned || !trace.doubted.isEmpty()) && named.size() > 1) {
         readings.add(
             "to count it for only some of " + String.join(" ", named) + ", put those in :with");
       }
-      if (trace.missing.isEmpty() && (!trace.recurs || named.isEmpty())) {
+      if (trace.hidesPicker || (trace.missing.isEmpty() && (!trace.recurs || named.isEmpty()))) {
         if (trace.hasHiddenBranches()) {
           readings.add(
               "if branches that overlap mean one value, compute it outside them or let only one match");

@@ -2,6 +2,7 @@ package dev.varve.query.totals;
 
 import dev.varve.model.Attribute;
 import dev.varve.model.BuiltIns;
+import dev.varve.model.Keyword;
 import dev.varve.query.ast.Body;
 import dev.varve.query.ast.Clause;
 import dev.varve.query.ast.Find;
@@ -61,7 +62,8 @@ final class Trace {
     }
   }
 
-  private static final Set<String> ARITHMETIC = Set.of("+", "-", "*", "/", "quot");
+  /** The functions whose further arguments are no amounts. */
+  private static final Set<String> OF_ONE_AMOUNT = Set.of("round", "nth", "get-else", "get-some");
 
   private record Branch(Frame frame, Origin origin) {}
 
@@ -99,6 +101,12 @@ final class Trace {
   /** Whether nothing says which of the query's entities a given value counts for. */
   boolean isUnowned;
 
+  /** Whether a rule that gives what picks the value hides what leads to that. */
+  boolean hidesPicker;
+
+  /** The variables outside the source that the value may count for too. */
+  final Set<Term.Variable> doubted = new LinkedHashSet<>();
+
   /** Whether a recursion gives a value of its own to each of its results. */
   boolean recurs;
 
@@ -106,6 +114,7 @@ final class Trace {
   private final Find.Aggregated total;
   private final boolean ofDistinct;
   private final boolean picks;
+  private final Pickers pickers;
   private final Frame top;
   private final Origin origin;
   private final Map<List<Object>, Traced> rules = new HashMap<>();
@@ -123,12 +132,19 @@ final class Trace {
     this.total = total;
     this.ofDistinct = ofDistinct;
     this.picks = picks;
+    this.pickers = new Pickers(query, this);
     this.top = new Frame(body, null, null);
     this.origin = orAnyMatch(top, follow(top, total.variable(), Way.UNCHANGED));
     if (top.source.isEmpty() && !origin.stored()) {
       // A constant counts once for each value of the variables of :with.
       query.find().with().forEach(top::keep);
     }
+    Set<Term.Variable> sure = Set.copyOf(top.source);
+    doubted.addAll(pickersOf(top));
+    doubted.addAll(top.source);
+    top.source.retainAll(sure);
+    doubted.removeIf(one -> top.source.contains(one) || query.isApart(one));
+    hidesPicker |= !doubted.stream().allMatch(this::isNamed);
   }
 
   boolean isStored() {
@@ -151,9 +167,10 @@ final class Trace {
     return List.copyOf(top.source);
   }
 
-  /** Returns some of the variables that name the source, as far as the caller can write them. */
+  /** Returns those that name the source or may do so, as far as the caller can write them. */
   List<String> named(Predicate<Term> which) {
-    return Stream.concat(required.stream(), top.source.stream())
+    return Stream.of(required, top.source, doubted)
+        .<Term>flatMap(Set::stream)
         .filter(term ->
             isNamed(term)
                 && which.test(term)
@@ -167,7 +184,10 @@ final class Trace {
   Map<String, String> unnamed() {
     Map<String, String> all = new LinkedHashMap<>();
     Set<String> uses = new HashSet<>();
-    for (Term.Variable one : top.source.stream().filter(one -> !isNamed(one)).toList()) {
+    for (Term.Variable one :
+        Stream.concat(top.source.stream(), doubted.stream())
+            .filter(one -> !isNamed(one))
+            .toList()) {
       if (branching.containsKey(one) && !uses.add(branching.get(one))) {
         continue;
       }
@@ -317,8 +337,14 @@ final class Trace {
       found = inText ? new Origin(Set.of(owner), true) : Origin.STORED;
     }
     int first = found.stored() ? 2 + call.attributes().size() : 0;
+    boolean hasNumber = false;
     for (Term arg : call.args().subList(first, call.args().size())) {
-      found = found.and(follow(frame, arg, inner));
+      Origin own = follow(frame, arg, inner);
+      hasNumber |= !own.stored() && mayBeOwnNumber(frame, arg);
+      found = found.and(own);
+    }
+    if (hasNumber && call.args().size() > 1 && !OF_ONE_AMOUNT.contains(call.function().name())) {
+      frame.own();
     }
     if (Objects.requireNonNull(call.binding()).isSingle()) {
       return found;
@@ -335,17 +361,51 @@ final class Trace {
    * branch's own, even if another branch has an equal one.
    */
   private void mark(Frame frame, Clause.Call call, Term value) {
-    String function = call.function().name();
-    long constants = call.args().stream().filter(Term.Constant.class::isInstance).count();
-    if (picks
-        || constants == call.args().size()
-        || (constants > 0 && ARITHMETIC.contains(function))) {
-      frame.marks.add(frame);
-    } else if (function.equals("get-else")) {
+    if (picks || call.args().stream().allMatch(Term.Constant.class::isInstance)) {
+      frame.own();
+    } else if (call.function().name().equals("get-else")) {
       frame.marks.add(call.source());
     } else if (Frame.copy(call) == null) {
       frame.marks.add(frame.shape(call, value));
     }
+  }
+
+  /** A word, such as a unit, is none. Nor is a value that the caller has from a fact. */
+  private boolean mayBeOwnNumber(Frame frame, Term arg) {
+    Frame.Found found = frame.outermost(arg);
+    return found.term() instanceof Term.Constant(Object value)
+        ? !(value instanceof String || value instanceof Keyword)
+        : facts(found.frame()).noneMatch(fact -> fact.terms().contains(found.term()));
+  }
+
+  /**
+   * Returns the variables of a body that its fees and rates may count for, but for those that the
+   * others decide.
+   */
+  private List<Term.Variable> pickersOf(Frame frame) {
+    Set<Term.Variable> all = pickers.of(frame);
+    for (Term.Variable one : all) {
+      boolean isOpen = !pickers.isSettled(frame, one) && !isTaken(frame, one);
+      for (int i = 0; isOpen && i < frame.written.clauses().size(); i++) {
+        Clause clause = frame.written.clauses().get(i);
+        if (pickers.picksInside(frame, clause, one)) {
+          use(frame, i, Frame.termsOf(clause).indexOf(one), Way.PICKS);
+          hidesPicker = true;
+        }
+      }
+      if (frame.written.head().contains(one)) {
+        frame.pickingParameters.add(one);
+      }
+    }
+    Predicate<Term> isKnown = term -> all.contains(term) || isCounted(frame, term);
+    return all.stream().filter(one -> !pickers.isDecided(frame, one, isKnown)).toList();
+  }
+
+  /** Tells whether the query counts the value for each of a term's own, or has to. */
+  boolean isCounted(Frame frame, Term term) {
+    Frame.Found found = frame.outermost(term);
+    return term instanceof Term.Variable
+        && (isInWith(frame, term) || (found.isInQuery() && required.contains(found.term())));
   }
 
   /** Follows the lists of tuples and the arguments that bind a variable. */
@@ -369,6 +429,8 @@ final class Trace {
       if (isTaken(frame, value)) {
         givenRows.put(each.getKey(), each.getValue());
         found = found.and(row(frame, each.getValue(), true));
+      } else if (each.getValue().stream().noneMatch(column -> isTaken(frame, column))) {
+        found = found.and(row(frame, each.getValue(), true));
       }
     }
     return found;
@@ -378,6 +440,9 @@ final class Trace {
   private Origin row(Frame frame, List<Term> columns, boolean isGiven) {
     Origin found = Origin.GIVEN;
     for (Term column : columns.stream().filter(Term.Variable.class::isInstance).toList()) {
+      if (isGiven && !isTaken(frame, column)) {
+        frame.pickers.add(column);
+      }
       if (!picks || !isGiven || isTaken(frame, column)) {
         frame.keep(column);
         continue;
@@ -405,7 +470,7 @@ final class Trace {
   }
 
   /** Tells whether a variable is a part of the value, and does more than pick it. */
-  private static boolean isTaken(Frame frame, Term term) {
+  static boolean isTaken(Frame frame, Term term) {
     return Stream.of(Way.UNCHANGED, Way.IN_CALL)
         .anyMatch(way -> frame.followed.containsKey(new Step(term, way)));
   }
@@ -423,6 +488,13 @@ final class Trace {
   private Origin orAnyMatch(Frame frame, Origin found) {
     if (picks && !found.stored() && query.find().with().isEmpty()) {
       isUnowned |= frame.caller == null;
+      frame.written.clauses().stream()
+          .flatMap(clause -> Frame.termsOf(clause).stream())
+          .filter(one -> !isTaken(frame, one))
+          .forEach(frame.pickers::add);
+      if (frame.caller == null) {
+        query.arguments().forEach(frame.pickers::addAll);
+      }
       Map<List<Object>, Boolean> known = new HashMap<>();
       for (Clause clause : frame.written.clauses()) {
         for (Term entity : entities(frame, clause, known)) {
@@ -437,7 +509,7 @@ final class Trace {
   private List<Term> entities(Frame frame, Clause clause, Map<List<Object>, Boolean> known) {
     query.context().budget().tick();
     List<Term> all = new ArrayList<>();
-    if (clause instanceof Clause.Pattern fact && source(fact) instanceof Source.Facts) {
+    if (clause instanceof Clause.Pattern fact && isFact(fact)) {
       all.add(fact.at(Probe.E));
       Attribute attribute = attribute(frame, fact);
       boolean isCounted = query.aggregatesSeveral() && isApart(frame.outermost(all.getFirst()));
@@ -499,7 +571,28 @@ final class Trace {
     frame.asking.add(index);
     Origin found = inTurn(frame, use, branches);
     frame.asking.remove(index);
+    if (way != Way.PICKS) {
+      notePickers(frame, (Clause.Use) frame.written.clauses().get(index), branches);
+    }
     return found;
+  }
+
+  /** Any argument may choose among branches that have numbers of their own. */
+  private static void notePickers(Frame frame, Clause.Use use, List<Branch> branches) {
+    for (Branch branch : branches) {
+      Frame inner = branch.frame();
+      if (inner.isOwn()) {
+        frame.own();
+      }
+      for (int i = 0; i < use.args().size(); i++) {
+        Term parameter = inner.written.head().get(i);
+        if (!isTaken(inner, parameter)
+            && (inner.pickingParameters.contains(parameter)
+                || (inner.isOwn() && use.rule().bodies.size() > 1))) {
+          frame.pickers.add(use.args().get(i));
+        }
+      }
+    }
   }
 
   private void keepSource(
@@ -581,6 +674,7 @@ final class Trace {
         }
         found = orAnyMatch(inner, found);
       }
+      pickersOf(inner).stream().filter(one -> !body.head().contains(one)).forEach(inner::keep);
       branches.add(new Branch(inner, found));
     }
     return List.copyOf(known == null ? branches : known);
@@ -692,15 +786,19 @@ final class Trace {
     return found.isInQuery() && query.find().with().contains(found.term());
   }
 
-  private Stream<Clause.Pattern> facts(Frame frame) {
+  Stream<Clause.Pattern> facts(Frame frame) {
     return frame.written.clauses().stream()
         .flatMap(clause ->
-            clause instanceof Clause.Pattern pattern && source(pattern) instanceof Source.Facts
+            clause instanceof Clause.Pattern pattern && isFact(pattern)
                 ? Stream.of(pattern)
                 : Stream.empty());
   }
 
-  private @Nullable Attribute attribute(Frame frame, Clause.Pattern fact) {
+  boolean isFact(Clause.Pattern pattern) {
+    return source(pattern) instanceof Source.Facts;
+  }
+
+  @Nullable Attribute attribute(Frame frame, Clause.Pattern fact) {
     return frame.outermost(fact.at(Probe.A)).term() instanceof Term.Constant(Object name)
         ? query.attributes().apply(fact.source(), name).stream().findFirst().orElse(null)
         : null;
@@ -711,7 +809,7 @@ final class Trace {
     return attribute != null && attribute.id() == BuiltIns.IDENT;
   }
 
-  private boolean isHistory(Clause.Pattern fact) {
+  boolean isHistory(Clause.Pattern fact) {
     return source(fact) instanceof Source.Facts facts && facts.history();
   }
 
