@@ -6,6 +6,7 @@ import dev.varve.sql.engine.SqlException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** A connection's prepared statements, or its portals, by name and within limits. */
@@ -49,6 +50,14 @@ final class Kept<T> {
       throw refusal(kind.unknown(), name, "does not exist");
     }
     return entry.item();
+  }
+
+  Optional<T> find(String name) {
+    return Optional.ofNullable(entries.get(name)).map(Entry::item);
+  }
+
+  List<T> all() {
+    return entries.values().stream().map(Entry::item).toList();
   }
 
   void remove(String name) {

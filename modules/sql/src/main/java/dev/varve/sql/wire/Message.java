@@ -40,7 +40,7 @@ record Message(char kind, ByteBuf body) {
   /** The OID of char(n). */
   static final int PADDED = 1042;
 
-  private static final int START_BYTES = 4 << 10;
+  private static final int START_BYTES = 16 << 10;
 
   static SqlException violation(String message) {
     return new SqlException("08P01", message);
@@ -74,10 +74,14 @@ record Message(char kind, ByteBuf body) {
     }
   }
 
-  /** Returns how a message with a statement begins, even if it is too large or is not UTF-8. */
-  String start() {
-    int length = kind == 'Q' || kind == 'P' ? Math.min(body.writerIndex(), START_BYTES) : 0;
-    return body.toString(0, length, StandardCharsets.ISO_8859_1);
+  /**
+   * Returns how one of the strings at its start begins, even if the message is too large or is not
+   * UTF-8.
+   */
+  String start(int place) {
+    int length = Math.min(body.writerIndex(), START_BYTES);
+    String[] strings = body.toString(0, length, StandardCharsets.UTF_8).split("\0", place + 2);
+    return place < strings.length ? strings[place].replace('\ufffd', ' ') : "";
   }
 
   int size() {

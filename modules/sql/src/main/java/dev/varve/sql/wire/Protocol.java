@@ -37,8 +37,8 @@ final class Protocol implements AutoCloseable {
   /** After an error in an extended query, all is passed over until the next Sync. */
   private boolean skipping;
 
-  /** The text that the message in hand is about, as far as that is known. */
-  private String inHand = "";
+  /** The texts that an error in the message in hand would keep from running, if they are known. */
+  private List<String> inHand = List.of();
 
   Protocol(SqlServer server, Conversation conversation, Settings settings, Reads reads) {
     this.server = server;
@@ -60,13 +60,19 @@ final class Protocol implements AutoCloseable {
         ready();
       }
       case 'Q' -> {
-        if (!skipping) {
+        if (skipping) {
+          lose(message);
+        } else {
           attempt(message, () -> simpleQuery(message.string()));
           ready();
         }
       }
       case 'P', 'B', 'D', 'E', 'C' -> {
-        skipping = skipping || !attempt(message, () -> extendedQuery(message));
+        if (skipping) {
+          lose(message);
+        } else {
+          skipping = !attempt(message, () -> extendedQuery(message));
+        }
         if (skipping || out.size() >= Link.PART_BYTES) {
           conversation.flush();
         }
@@ -103,24 +109,49 @@ final class Protocol implements AutoCloseable {
       return true;
     } catch (RuntimeException e) {
       out.problem("ERROR", conversation.refusal(e));
-      Script.choices(inHand.isEmpty() ? message.start() : inHand).forEach(transaction::refuse);
+      portals.all().stream()
+          .filter(portal -> portal.statement.command() != null && !portal.isObeyed)
+          .forEach(portal -> transaction.lose(portal.statement.sql()));
+      if (inHand.isEmpty()) {
+        lose(message);
+      }
+      inHand.forEach(transaction::lose);
       transaction.fail();
       return false;
     } finally {
-      inHand = "";
+      inHand = List.of();
       working.add(-working.bytes());
+    }
+  }
+
+  /** Notes the statement of a message that is not obeyed. */
+  private void lose(Message message) {
+    switch (message.kind()) {
+      case 'Q' -> transaction.lose(message.start(0));
+      case 'P' -> {
+        transaction.lose(message.start(1));
+        if (message.start(0).equals(UNNAMED)) {
+          statements.remove(UNNAMED);
+        }
+      }
+      case 'B' ->
+          statements
+              .find(message.start(1))
+              .filter(kept -> kept.command() != null)
+              .ifPresent(kept -> transaction.lose(kept.sql()));
+      default -> {}
     }
   }
 
   private void simpleQuery(String text) {
     statements.remove(UNNAMED);
     portals.remove(UNNAMED);
-    inHand = text;
+    inHand = List.of(text);
     List<Script.Part> parts = Script.split(text);
-    // Commands with no query set the scene for the next message, and an error undoes them all.
-    boolean isPrelude = parts.stream().allMatch(part -> part.command() != null);
-    for (Script.Part part : parts) {
-      inHand = isPrelude ? text : part.sql();
+    List<String> texts = parts.stream().map(Script.Part::sql).toList();
+    for (int i = 0; i < parts.size(); i++) {
+      Script.Part part = parts.get(i);
+      inHand = texts.subList(i, texts.size());
       transaction.admit(part.command());
       conversation.check();
       Statement statement =
@@ -163,8 +194,8 @@ final class Protocol implements AutoCloseable {
     if (name.equals(UNNAMED)) {
       statements.remove(name);
     }
-    inHand = message.string();
-    List<Script.Part> parts = Script.split(inHand);
+    inHand = List.of(message.string());
+    List<Script.Part> parts = Script.split(inHand.getFirst());
     if (parts.size() > 1) {
       throw new SqlException("42601", "cannot insert multiple commands into a prepared statement");
     }
@@ -185,7 +216,7 @@ final class Protocol implements AutoCloseable {
   }
 
   private void admit(String sql, @Nullable Command command) {
-    inHand = sql;
+    inHand = List.of(sql);
     transaction.admit(command);
   }
 

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts text into statements, and reads those that are {@link Command}s. */
@@ -36,20 +35,6 @@ final class Script {
    * @param needsArguments whether its tables' columns may depend on its parameters' values
    */
   record Part(String sql, @Nullable Command command, boolean needsArguments) {}
-
-  /**
-   * An attempt to change a setting that chooses the basis.
-   *
-   * @param followsBegin whether its text begins a transaction before it
-   */
-  record Choice(Setting setting, boolean isLocal, boolean followsBegin) {}
-
-  /** What looks like a blank or like nothing, but is part of a word to PostgreSQL. */
-  private static final Pattern UNSEEN = Pattern.compile("[\\p{Z}\\p{Cf}]");
-
-  /** Such a name was meant to choose a basis, even if no setting has it. */
-  private static final Pattern OF_BASIS =
-      Pattern.compile("(?i)varve\\b.*|(.*[._])?(as_?of|at_?least)");
 
   private final Tokens in;
 
@@ -80,36 +65,6 @@ final class Script {
       }
     }
     return parts.isEmpty() ? List.of(new Part("", Command.EMPTY, false)) : parts;
-  }
-
-  /** Returns the attempts to choose a basis in a text that was refused, and so may be malformed. */
-  static List<Choice> choices(String text) {
-    List<Token> all = Lexer.soundTokens(UNSEEN.matcher(text).replaceAll(" "));
-    List<Choice> choices = new ArrayList<>();
-    boolean hasBegun = false;
-    boolean isUpdate = false;
-    for (int i = 0; i < all.size(); i++) {
-      Tokens in = new Tokens(all.subList(i, all.size()));
-      if (i == 0 || all.get(i - 1).text().equals(";")) {
-        hasBegun |= List.of("begin", "start").contains(in.word(0));
-        isUpdate = in.word(0).equals("update");
-      }
-      boolean isCall = in.takes("set_config", "(");
-      if (isCall || (!isUpdate && in.takes("set"))) {
-        boolean isLocal =
-            isCall ? in.word(4).equals("true") : !in.takes("session") && in.takes("local");
-        String name = in.peek(0).text() + (in.word(1).equals(".") ? "." + in.peek(2).text() : "");
-        if (OF_BASIS.matcher(name).matches()) {
-          Setting setting =
-              Setting.OF_BASIS.stream()
-                  .filter(each -> each.label.equalsIgnoreCase(name))
-                  .findAny()
-                  .orElse(Setting.AS_OF);
-          choices.add(new Choice(setting, isLocal, hasBegun));
-        }
-      }
-    }
-    return choices.stream().distinct().toList();
   }
 
   private @Nullable Command whole() {

@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 final class Settings {
   static final String DATABASE = "varve";
 
-  /** What a setting that chooses the basis is after a SET of it was refused. */
+  /**
+   * What a setting that chooses the basis is after an error has refused, undone or skipped a SET of
+   * it.
+   */
   private static final String REFUSED = "refused";
 
   /** A transaction's changes at one time. Only the second map has those of SET LOCAL. */
@@ -121,7 +124,7 @@ final class Settings {
       if (get(setting).equals(REFUSED)) {
         throw new SqlException(
             "22023",
-            "invalid: a SET of the basis was refused, so no query runs until you SET or RESET "
+            "invalid: a SET of the basis was refused or lost to an error, so no query runs until you SET or RESET "
                 + setting.label);
       }
     }

@@ -28,6 +28,8 @@ final class Transaction {
   private final Reads reads;
   private final Runnable closePortals;
   private State state = State.IMPLICIT;
+  private Choices choices = new Choices(false);
+  private boolean hasLostChoices;
 
   Transaction(Settings settings, Reads reads, Runnable closePortals) {
     this.settings = settings;
@@ -54,6 +56,7 @@ final class Transaction {
           "WARNING", new SqlException("25001", "there is already a transaction in progress"));
     }
     state = State.OPEN;
+    choices.begin();
   }
 
   /** Returns the tag of what it did. */
@@ -64,10 +67,12 @@ final class Transaction {
     boolean commits = commit && state != State.FAILED;
     finish(commits);
     state = State.IMPLICIT;
+    choices = new Choices(false);
     return commits ? "COMMIT" : "ROLLBACK";
   }
 
   void fail() {
+    hasLostChoices = true;
     if (savepoints.isEmpty()) {
       finish(false);
     }
@@ -116,6 +121,11 @@ final class Transaction {
 
   /** Ends an implicit transaction, and returns the status for ReadyForQuery. */
   char settle() {
+    if (hasLostChoices) {
+      refuseChoices();
+    }
+    hasLostChoices = false;
+    choices = new Choices(isExplicit());
     return switch (state) {
       case IMPLICIT -> {
         finish(true);
@@ -142,20 +152,38 @@ final class Transaction {
       reads.forgetBasis();
     }
     settings.set(setting, value, local);
+    if (Setting.OF_BASIS.contains(setting)) {
+      choices.add(setting, local, given == null);
+    }
+  }
+
+  /** Takes a text that an error has refused or skipped. */
+  void lose(String text) {
+    choices.read(text);
   }
 
   /**
    * A refusal lasts as long as the choice would have, and no savepoint goes back before it. So a
-   * local one begins the transaction that its text would have begun, for the error to fail.
+   * local one begins the transaction that its text would have begun, as a failed one.
    */
-  void refuse(Script.Choice choice) {
-    if (choice.isLocal() && choice.followsBegin() && !isExplicit()) {
-      state = State.OPEN;
+  private void refuseChoices() {
+    state = choices.awaitsQuery() ? State.FAILED : state;
+    choices
+        .lasting()
+        .forEach((setting, isReset) -> {
+          if (!isReset || !settings.get(setting).equals(settings.checked(setting, null))) {
+            refuse(setting, false);
+          }
+        });
+    if (isExplicit()) {
+      choices.local.forEach(setting -> refuse(setting, true));
     }
-    boolean isLocal = choice.isLocal() && isExplicit();
-    settings.refuse(choice.setting(), isLocal);
+  }
+
+  private void refuse(Setting setting, boolean isLocal) {
+    settings.refuse(setting, isLocal);
     savepoints.replaceAll(
-        each -> new Savepoint(each.name(), each.settings().withRefused(choice.setting(), isLocal)));
+        each -> new Savepoint(each.name(), each.settings().withRefused(setting, isLocal)));
   }
 
   void resetAll() {

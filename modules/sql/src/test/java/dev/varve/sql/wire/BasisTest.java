@@ -36,6 +36,14 @@ class BasisTest {
           "SET\u00a0varve.as_of = 2",
           "\ufeffSET varve.as_of = 2",
           "SET TimeZone = 'Eastern'; SET varve.as_of = 2",
+          "SET “varve.as_of” = 2",
+          "SET `varve.as_of` = 2",
+          "SET application_name = 'O'Brien'; SET varve.as_of = 2",
+          "SET varve.as_of = 2; LISTEN x",
+          "SET varve.as_of = 2; SELECT nope",
+          "SELECT nope; SET varve.as_of = 2",
+          "SELECT nope; BEGIN; SET varve.as_of = 2; COMMIT",
+          "SELECT set_config($1, $2, false)",
           "SET varve.at_least = -1",
           "SET varve.db = 'other'",
           "SELECT set_config('varve.as_of', '2', false)");
@@ -51,7 +59,7 @@ class BasisTest {
   @Test
   void noQueryRunsAfterARefusedChoice() throws IOException {
     for (String set : BAD_SETS) {
-      assertThat(client.query(set)).as(set).startsWith("E");
+      assertThat(client.query(set)).as(set).matches("(SET )?E.*");
       assertThat(client.query(RESERVE)).as(set).isEqualTo(REFUSED);
       assertThat(client.query("RESET ALL;" + RESERVE)).contains("[99.00]");
       assertThat(client.bind("", set).send('E', "", 0).send('S').replies()).contains("E");
@@ -71,9 +79,51 @@ class BasisTest {
   }
 
   @Test
+  void aChoiceThatAPipelineLosesIsRefused() throws IOException {
+    String set = "SET varve.as_of = 2";
+    for (List<String> pair : List.of(List.of(set, "SELECT nope"), List.of("SELECT nope", set))) {
+      for (String each : pair) {
+        client.bind("", each).send('E', "", 0);
+      }
+      client.send('S').replies();
+      assertThat(client.query(RESERVE)).as("%s", pair).isEqualTo(REFUSED);
+      client.query("RESET ALL");
+    }
+    client.send('P', "s", set, NONE).send('S').replies();
+    client.bind("", "SELECT nope").send('B', "", "s", NONE, NONE, NONE).send('E', "", 0);
+    client.send('S').replies();
+    assertThat(client.query(RESERVE)).isEqualTo(REFUSED);
+
+    client.query(set);
+    client.bind("", "SELECT nope").bind("", "SELECT 1").send('S').replies();
+    assertThat(client.query(RESERVE)).contains("[10.50]");
+    client.query("SELECT nope; RESET varve.as_of");
+    assertThat(client.query(RESERVE)).isEqualTo(REFUSED);
+  }
+
+  @Test
+  void anErrorRefusesNoChoiceThatWouldNotHaveLasted() throws IOException {
+    for (String text :
+        List.of(
+            "SET varve.as_of = 2; SELECT nope; RESET varve.as_of",
+            "SET varve.as_of = 2; SELECT nope; SET varve.as_of TO DEFAULT",
+            "RESET ALL; SELECT nope",
+            "SELECT nope; BEGIN; SET LOCAL varve.as_of = 2; SELECT 1; COMMIT",
+            "SELECT nope; BEGIN; SET varve.as_of = 2; SELECT 1; ROLLBACK",
+            "SELECT 'SET varve.as_of = 2', nope",
+            "SELECT set_config('search_path', '', false)")) {
+      assertThat(client.query(text)).as(text).contains("E").endsWith("ZI");
+      assertThat(client.query(RESERVE)).as(text).contains("[99.00]");
+    }
+    client.query("BEGIN; SET varve.as_of = 2; COMMIT; SELECT nope");
+    assertThat(client.query(RESERVE)).contains("[10.50]");
+  }
+
+  @Test
   void onlyAChoiceThatLastsEndsTheRefusal() throws IOException {
     client.query(BAD_SETS.getFirst());
-    assertThat(client.query("SET varve.at_least = 1;" + RESERVE)).endsWith(REFUSED);
+    client.query("SET varve.at_least = 1");
+    assertThat(client.query(RESERVE)).endsWith(REFUSED);
     assertThat(client.query("BEGIN; SET LOCAL varve.as_of = 2;" + RESERVE)).contains("[10.50]");
     assertThat(client.query("COMMIT;" + RESERVE)).endsWith(REFUSED);
     assertThat(client.query("BEGIN; SET varve.as_of = 2; ROLLBACK;" + RESERVE)).endsWith(REFUSED);
@@ -96,6 +146,9 @@ class BasisTest {
             "BEGIN; SET LOCAL varve.as_of = 2024-03-31",
             "SET TimeZone = 'Eastern'; START TRANSACTION; SET LOCAL varve.as_of = 2",
             "BEGIN; SELECT set_config('varve.as_of', '2', true)",
+            "BEGIN; SELECT set_config('varve.as_of', '2'::text, true)",
+            "BEGIN; SELECT set_config($1, lower($2), true)",
+            "SELECT nope; BEGIN; SET LOCAL varve.as_of = 2",
             "BEGIN; UPDATE claim SET asOf = 1")) {
       assertThat(client.query(text)).as(text).endsWith("ZE");
       assertThat(client.query(RESERVE)).as(text).isEqualTo("E25P02 ZE");
