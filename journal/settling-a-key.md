@@ -23,7 +23,7 @@ Each bound is taken at the end of the exchange where a delay can only make it mo
 A writer knows no ages from before its term, or before its last 65,536 refusals, and gives only the lower bound then.
 A key that Python has made up is known to nobody else until its call ends, so it is still sent anew to hear why. `varve transact` prints its keys first, so it has no such exception.
 
-A resend shares a slow verdict only if it arrived before that refusal ([W376](bugs/W376-saved-after-a-shared-verdict.md)). An import dates a transaction by when it was given it ([W377](bugs/W377-import-pays-after-a-conflict.md)).
+A resend shares a slow verdict only if it arrived before that refusal ([W376](bugs/W376-saved-after-a-shared-verdict.md)). An import dates a transaction by when it was given it ([W377](bugs/W377-import-pays-after-a-conflict.md), [W396](bugs/W396-file-beside-a-pipe-pays.md)).
 
 ## Options
 

@@ -18,7 +18,7 @@ A sum that is small or round counts only if all the row's numbers are sums. A fu
 
 ## Cost
 
-A full last row of round totals with two labels, among keys that are words, is read as data.
+A full last row of round totals with two labels, among keys that are all words, is read as data.
 
 ## Tests
 

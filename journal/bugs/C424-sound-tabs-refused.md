@@ -16,13 +16,13 @@ DuckDB writes `"Unit #7"` and SQLite `"Ann Lee"`, beside bare cells. Both were r
 
 ## Fix
 
-It knows these writers' reasons too, and a bare text anywhere in the file disproves one. Blanks count if two columns show the habit, or some cell needed its quotes.
+It knows these writers' reasons too, and a bare text anywhere in the file disproves one. Blanks count if some cell needed its quotes, or a word beyond ASCII has them. To count them whenever two columns had them brought [W398](W398-totals-and-quotations-saved.md).
 
 SQLite's `"Ann Lee"` above `Bob`, with no more evidence, is still refused. Those are the very bytes that `COPY` writes for a quotation above a word, so no reader can tell, and loading it would bring L68 back.
 
 ## Cost
 
-That one file needs commas or `"null": ""`.
+Such a file needs commas or `"null": ""`, as its refusal says.
 
 ## Tests
 

@@ -1,7 +1,5 @@
 # C425: Keyed CSV got false verdicts from an earlier writer
 
-**It is open.** `transact` is mended, but `import` does not yet give its refusal through `RowKeys.explained`.
-
 ## Found by
 
 A model that tested the fixes of loading, and had not written them.
@@ -16,7 +14,7 @@ An earlier writer counts that operation in the digest, and cannot run it.
 
 ## Fix
 
-Saved rows are also asked about without it. `transact`'s refusal of a new row says to upgrade the transactors first. Sending it unmarked was rejected, since that writer would again merge records (L66) with no word.
+Saved rows are also asked about without it. Either command's refusal of a new row says to upgrade the transactors first. Sending it unmarked was rejected, since that writer would again merge records (L66) with no word.
 
 ## Cost
 

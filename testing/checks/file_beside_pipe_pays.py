@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """An import that was given a file before a key's refusal does not save that key (promise 10), though a pipe follows
-the file. The control is the same import without the pipe."""
+the file, or the file is its standard input. The control is an import of the file alone."""
 
 import json
 import subprocess
@@ -18,14 +18,18 @@ def check() -> None:
         direct = connect(client, running, retry_for=60)
         names = [attribute("claim/number", "string", unique="identity"), attribute("claim/status", "string")]
         direct.transact([*names, attribute("note/text", "string")])
-        for judge, name, pipe in ((found.control, "alone", []), (found.expect, "beside-a-pipe", ["-"])):
+        for judge, name in ((found.control, "alone"), (found.expect, "beside-a-pipe"), (found.expect, "redirected")):
             claim, key, file = ["claim/number", name], f"pay-{name}", work / f"{name}.json"
             payment = [["db/cas", claim, "claim/status", "approved", "paid"]]
             before = direct.transact([{"claim/number": name, "claim/status": "held"}]).t
             lines = [{"data": [{"note/text": f"{n} " + "x" * 600}]} for n in range(30_000)]
             file.write_text("\n".join(map(json.dumps, [*lines, {"key": key, "data": payment}])))
-            line = ["bin/varve", "import", "--dir", running.folder, "--any-order", "--key", name, file, *pipe]
-            with subprocess.Popen(line, stdin=subprocess.PIPE, text=True) as job:
+            line = ["bin/varve", "import", "--dir", running.folder, "--any-order", "--key", name]
+            line += {"alone": [file], "beside-a-pipe": [file, "-"], "redirected": ["-"]}[name]
+            with (
+                file.open() as text,
+                subprocess.Popen(line, stdin=text if name == "redirected" else subprocess.PIPE, text=True) as job,
+            ):
                 if seconds_until(lambda before=before: direct.db().bookmark.t > before, 90, 0.01) is None:
                     job.kill()
                     give_up("the import saved nothing")
@@ -37,7 +41,7 @@ def check() -> None:
                         heard = error
                     found.control(getattr(heard, "reason", "") == "cas", f"{name}: the worker is refused", heard)
                     direct.transact([["db/add", claim, "claim/status", "approved"]])
-                job.communicate(json.dumps({"key": f"last-{name}", "data": []}), timeout=120)
+                job.communicate(job.stdin and json.dumps({"key": f"last-{name}", "data": []}), timeout=120)
             status = direct.db(sync=True).pull("[:claim/status]", claim)["claim/status"]
             judge(status == "approved", f"{name}: the import does not pay", f"{status}, exit {job.returncode}")
     found.finish()

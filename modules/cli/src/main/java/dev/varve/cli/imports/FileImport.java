@@ -10,6 +10,7 @@ import dev.varve.peer.imports.Importer;
 import dev.varve.runtime.Cluster;
 import dev.varve.runtime.Host;
 import dev.varve.tx.Verdicts;
+import dev.varve.tx.protocol.RowKeys;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +44,7 @@ final class FileImport {
       report(anyOrder ? saveOnArrival() : checkAndSave());
       files.reportChanges();
     } catch (VarveException e) {
-      throw new VarveException(e.code(), e.getMessage() + outcome(e) + advice(e), e);
+      throw new VarveException(e.code(), RowKeys.explained(e) + outcome(e) + advice(e), e);
     }
   }
 
@@ -61,7 +62,7 @@ final class FileImport {
   private Import.Progress saveOnArrival() {
     ImportQueue queue =
         ImportQueue.ofWholeInput(
-            host, cluster, name, this::hasSaved, files.hasPipe() ? host::nowNs : () -> beganNs);
+            host, cluster, name, this::hasSaved, () -> files.arrivedNs().orElse(beganNs));
     CompletableFuture<Boolean> reading =
         CompletableFuture.supplyAsync(
             () -> {
@@ -138,10 +139,11 @@ final class FileImport {
     if (!Verdicts.isVerdict(e)) {
       return saved == 0 ? "" : ". At least transactions 1 to %d are saved".formatted(saved);
     }
+    boolean isInputsFault = RowKeys.explained(e).equals(e.getMessage());
     return saved == 0
         ? ". This run saved nothing"
-        : ". Transactions 1 to %d are saved: mend the input and run this again to go on"
-            .formatted(saved);
+        : ". Transactions 1 to %d are saved: %srun this again to go on"
+            .formatted(saved, isInputsFault ? "mend the input and " : "");
   }
 
   private static String advice(VarveException e) {

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The files of one import, which count as one input. Each is opened when it is first reached. */
@@ -23,6 +24,11 @@ final class ImportFiles implements ImportSource {
   @Override
   public boolean hasPipe() {
     return !files.stream().allMatch(DataFile::isRegular);
+  }
+
+  @Override
+  public OptionalLong arrivedNs() {
+    return opened.getLast().arrivedNs();
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.varve.cli.imports;
 import dev.varve.cli.client.DataFile;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -11,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.OptionalLong;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +24,25 @@ import org.jspecify.annotations.Nullable;
 final class ImportInput implements Closeable {
   private static final int GZIP_MAGIC = 0x1F8B;
 
+  /** Bytes that are there when it looks may have waited since it last found none. */
+  private static final class Arrivals extends FilterInputStream {
+    OptionalLong lastNs = OptionalLong.empty();
+
+    Arrivals(InputStream bytes) {
+      super(bytes);
+    }
+
+    @Override
+    public int read(byte[] to, int start, int most) throws IOException {
+      boolean waits = in.available() == 0;
+      int count = in.read(to, start, most);
+      lastNs = waits && count > 0 ? OptionalLong.of(System.nanoTime()) : lastNs;
+      return count;
+    }
+  }
+
   private final DataFile file;
+  private final Arrivals arrivals;
   private final InputStream raw;
   private final boolean gzipped;
 
@@ -31,10 +51,11 @@ final class ImportInput implements Closeable {
 
   private @Nullable SteadyFile steady;
 
-  private ImportInput(DataFile file, InputStream raw, boolean gzipped) {
+  private ImportInput(DataFile file) throws IOException {
     this.file = file;
-    this.raw = raw;
-    this.gzipped = gzipped;
+    this.arrivals = new Arrivals(file.open());
+    this.raw = new BufferedInputStream(arrivals);
+    this.gzipped = firstTwo(raw) == GZIP_MAGIC;
   }
 
   static ImportInput checked(DataFile file) throws IOException {
@@ -47,8 +68,7 @@ final class ImportInput implements Closeable {
   }
 
   private static ImportInput open(DataFile file, boolean copiesPipe) throws IOException {
-    InputStream raw = new BufferedInputStream(file.open());
-    ImportInput input = new ImportInput(file, raw, firstTwo(raw) == GZIP_MAGIC);
+    ImportInput input = new ImportInput(file);
     try {
       input.check(copiesPipe);
       return input;
@@ -68,6 +88,11 @@ final class ImportInput implements Closeable {
 
   DataFile file() {
     return file;
+  }
+
+  /** Returns when a pipe that is read as it arrives was last waited for. */
+  OptionalLong arrivedNs() {
+    return stored == null ? arrivals.lastNs : OptionalLong.empty();
   }
 
   /** Starts from the beginning, which a pipe can do only once. Closing this closes the stream. */

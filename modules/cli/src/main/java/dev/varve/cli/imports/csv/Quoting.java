@@ -55,6 +55,7 @@ final class Quoting extends FilterReader {
   private @Nullable Seen nullMark;
   private boolean hasOtherBackslash;
   private boolean neededQuotes;
+  private boolean quotesForeignWord;
   private boolean quotesHeader;
 
   Quoting(Reader text, String file, String separator, String noValue) {
@@ -106,19 +107,16 @@ final class Quoting extends FilterReader {
     Seen ofCopy = isLiteral ? nullMark : escaped;
     if (ofCopy != null && !hasOtherBackslash && !neededQuotes) {
       faults.accept(
-          doubt(ofCopy, "has escapes, as COPY writes them in its default format", isLiteral));
+          doubt(
+              ofCopy,
+              "has escapes, as COPY writes them in its default format",
+              isLiteral ? "" : ". " + Cells.AS_IT_STANDS));
     }
     if (isLiteral) {
       return;
     }
-    // A quotation has blanks too, so it takes more than one column of them to show SQLite's habit.
-    long withBlanks =
-        quoted.keySet().stream()
-            .filter(sort -> (sort.reasons() & BLANK) != 0)
-            .map(Quoted::column)
-            .distinct()
-            .count();
-    int unheeded = ignored | (neededQuotes || withBlanks > 1 ? 0 : BLANK);
+    // Quotations have blanks too, in any number of columns, so blanks alone show no habit.
+    int unheeded = ignored | (neededQuotes || quotesForeignWord ? 0 : BLANK);
     quoted.entrySet().stream()
         .filter(one -> bare[one.getKey().column()] > 0 && (one.getKey().reasons() & ~unheeded) == 0)
         .findFirst()
@@ -128,7 +126,7 @@ final class Quoting extends FilterReader {
                     one.getValue(),
                     "is in quotes, and line %d has a text without, so they may be part of the text"
                         .formatted(bare[one.getKey().column()]),
-                    false)));
+                    ". If they are only CSV's quoting, as SQLite's are, give the mapping \"null\": \"\"")));
   }
 
   private void seeQuoted(int column, String cell, long line) {
@@ -140,6 +138,7 @@ final class Quoting extends FilterReader {
     }
     boolean spans = cell.contains(separator) || cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0;
     neededQuotes |= spans || cell.indexOf('"') >= 0;
+    quotesForeignWord |= cell.indexOf(' ') < 0 && cell.chars().anyMatch(c -> c > '~');
     if (!spans
         && !cell.isEmpty()
         && !cell.equals(noValue)
@@ -204,11 +203,10 @@ final class Quoting extends FilterReader {
     return count;
   }
 
-  private RowFault doubt(Seen seen, String why, boolean isLiteral) {
+  private RowFault doubt(Seen seen, String why, String otherwise) {
     return new RowFault(
         file,
         seen.line(),
-        "%s %s. %s".formatted(Coercion.describe(seen.cell()), why, EXPORT)
-            + (isLiteral ? "" : ". " + Cells.AS_IT_STANDS));
+        "%s %s. %s".formatted(Coercion.describe(seen.cell()), why, EXPORT) + otherwise);
   }
 }

@@ -18,6 +18,8 @@ final class Totals {
   private static final Pattern FOOTER = Pattern.compile("\\((\\d{1,18})(?: \\p{L}+){1,2}\\)");
   private static final Pattern DIGITS = Pattern.compile("\\d+");
 
+  private static final int SMALL_COUNT = 20;
+
   /** The types that have no total. */
   private static final Set<ValueType> OF_RECORDS =
       Set.of(ValueType.DATE, ValueType.INSTANT, ValueType.UUID);
@@ -119,15 +121,21 @@ final class Totals {
       boolean isNamed = isNamedLike(row, above);
       boolean isTelling = isTelling(i);
       boolean isBare = terms[i] > 2 && labels(row) <= 1;
+      // A word among numbered keys is unlike them, whatever other texts its row has.
+      boolean isStranger =
+          isFirstWord && Math.abs(values[i]) > SMALL_COUNT && lacksKey(row, above) && hasOnlySums();
       if (!isNamed
-          && (lacksKey ? terms[i] > 1 : isBare && (hasNewGap || (isTelling && hasGap(row))))) {
+          && ((isStranger && terms[i] > 2)
+              || (lacksKey ? terms[i] > 1 : isBare && (hasNewGap || (isTelling && hasGap(row)))))) {
         return total(row, i, "above");
       }
       boolean isUnlike =
           hasNewGap
               ? isTelling || hasOnlySums()
               : !isNamed && (isTelling || (isBare && hasOnlySums()));
-      if (terms[i] > 1 ? rows > 2 && isUnlike : rows == 1 && lacksKey && hasOnlyNumbers(row)) {
+      if (terms[i] > 1
+          ? (rows > 2 && isUnlike) || (!isNamed && (isTelling || isStranger))
+          : rows == 1 && lacksKey && hasOnlyNumbers(row)) {
         ifLast = total(row, i, "above");
       }
     }

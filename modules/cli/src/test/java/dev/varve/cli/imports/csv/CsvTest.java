@@ -175,6 +175,17 @@ class CsvTest {
           name,note,long¶a,,51¶b,x,62¶c,x,73¶Sum,,186¶In EUR,, ! {}      ! 5 ! row of totals
           name,long¶north,5¶south,6¶east,7¶Total,18  ! {}                ! 5 ! row of totals
           name,note,long¶a,x,51¶b,x,62¶c,x,73¶Sum,all,186 ! {}           ! 5 ! row of totals
+          name,note,long¶C-1,x,100¶C-2,y,200¶C-3,y,400¶Grand Total,All,700 ! {} ! 5 ! row of totals
+          name,note,long¶C-1,x,100¶C-2,y,200¶C-3,y,400¶Sum,All,700¶C-4,x,1 ! {} ! 5 ! row of totals
+          name,note,long¶C-1,x,100¶C-2,y,200¶Sum,All,300 ! {}            ! 4 ! row of totals
+          name,bigdec¶north,1200.50¶south,317.25¶Total,1517.75 ! {}      ! 4 ! row of totals
+          name,bigdec¶C-1,1200.50¶C-2,317.25¶C-3,1517.75 ! {}            ! 0 !
+          name,note,long¶u1,x,1¶u2,x,1¶u3,x,1¶ann,x,3 ! {}               ! 0 !
+          name,note,long¶u1,x,100¶u2,x,100¶ann,x,200¶bob,x,100 ! {}      ! 0 !
+          name,long¶4.001234567890123E16,1           ! {}                ! 2 ! has dropped
+          name,long¶1.5E3,1¶2E16,2                   ! {}                ! 0 !
+          note→string¶"As is"→"As was"¶none→none     ! {}                ! 2 ! part of the text
+          note→string¶"Ann Lee"→"St Ives"¶Bob→Hull   ! {'null': ''}      ! 0 !
           name,long¶none,0¶low,1¶mid,2¶high,3        ! {}                ! 0 !
           name,note,long¶a,x,100¶b,x,200¶c,x,300¶d,x,600 ! {}            ! 0 !
           name,long,double¶a,1,41¶b,1,22¶c,1,30¶d,3,26 ! {}              ! 0 !
