@@ -139,6 +139,28 @@ def test_a_call_that_is_held_up_ends_at_another_calls_conflict(
     connection.transact(payment, key=key)
 
 
+def test_a_call_on_a_suspended_machine_ends_at_another_calls_conflict(
+    cluster: Cluster, connection: Connection, proxy: Proxy, claim: Entity, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    key, payment = f"pay {claim}", swap(claim, "5.00", "6.00")
+    monotonic = time.monotonic
+
+    def suspend(deliver: Deliver) -> bytes:
+        began = monotonic()
+        with pytest.raises(varve.ConflictError):
+            connection.transact(payment, key=key)
+        connection.transact(swap(claim, "100.00", "5.00"))
+        time.sleep(1)
+        slept = monotonic() - began
+        monkeypatch.setattr(time, "monotonic", lambda: monotonic() - slept)
+        return deliver()
+
+    proxy.faults.append(suspend)
+    with pytest.raises((varve.ConflictError, varve.UnavailableError)):
+        cluster.connect(proxy.url, timeout=60).transact(payment, key=key)
+    assert connection.db(sync=True).pull(["claim/reserve"], claim) == {"claim/reserve": Decimal("5.00")}
+
+
 def test_a_refused_key_is_sent_anew_though_one_peer_cannot_date_refusals(
     cluster: Cluster, connection: Connection, proxy: Proxy, claim: Entity
 ) -> None:

@@ -34,7 +34,7 @@ class Connection(Reads):
         """Saves a list of operations, at most once. Give a key to make that hold across calls and processes too."""
         if isinstance(data, str | Mapping):
             raise TypeError(f"a transaction is a list of operations, not a {type(data).__name__}")
-        began = time.monotonic()
+        began = time.monotonic(), time.time()
         used = str(uuid4()) if key is None else key
         fields = {"data": data, "key": used, "user": user, "reason": reason}
         try:

@@ -29,9 +29,9 @@ _MOST_INQUIRIES = 20
 
 
 class Write:
-    """Takes the `time.monotonic` at which its call began."""
+    """Takes the `time.monotonic` and the `time.time` at which its call began."""
 
-    def __init__(self, session: Session, request: Request, began: float, *, key_is_new: bool) -> None:
+    def __init__(self, session: Session, request: Request, began: tuple[float, float], *, key_is_new: bool) -> None:
         self._session = session
         self._request = request
         self._began = began
@@ -113,7 +113,8 @@ class Write:
         return inquiry if isinstance(inquiry, UnauthorizedError) or isinstance(outcome, ConflictError) else outcome
 
     def _micros(self) -> float:
-        return (time.monotonic() - self._began) * 1e6
+        """Returns the call's age. One clock stops while the machine is suspended, and the other can be set back."""
+        return max(time.monotonic() - self._began[0], time.time() - self._began[1]) * 1e6
 
     def _send(self, attempt: int) -> dict[str, Any] | VarveError:
         """Returns a reply or a refusal, and raises if none comes in time."""

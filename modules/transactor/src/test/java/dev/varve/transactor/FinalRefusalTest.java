@@ -209,6 +209,26 @@ class FinalRefusalTest {
     assertThat(rig.logged(BuiltIns.TX_KEY)).containsOnlyOnce("before", "k", "after");
   }
 
+  @Test
+  void anImportStopsAtAKeyThatWasRefusedWhileItsMachineWasSuspended() {
+    List<ImportItem> items = List.of(() -> request(SWAP, "k"));
+    SimNetwork.Trap losing =
+        rig.world.network().drop(one -> one.rpc().equals(TxProtocol.LOAD.name()));
+    CompletableFuture<?> imported =
+        rig.peer.spawn(() -> Importer.run(rig.peer, rig.cluster, Import.of("load", items)));
+    rig.run(1000);
+    rig.peer.pause();
+    assertThat(rig.outcome(rig.a.offer("k", SWAP, Duration.ZERO))).isEqualTo("cas");
+    rig.a.commit("undo", UNDO);
+    losing.close();
+    rig.run(60_000);
+    rig.peer.sleptFor(Duration.ofMinutes(1));
+    rig.peer.resume();
+    rig.run(60_000);
+    assertThat(imported).isCompletedExceptionally();
+    assertThat(rig.logged(BuiltIns.TX_KEY)).doesNotContain("k");
+  }
+
   private static TxRequest request(String data, String key) {
     return TxRequest.of((List<?>) Edn.parse("[" + data + "]")).withKey(key);
   }

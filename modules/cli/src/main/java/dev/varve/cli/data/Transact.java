@@ -17,6 +17,7 @@ import dev.varve.model.VarveException;
 import dev.varve.model.Viewer;
 import dev.varve.peer.imports.RevisedItem;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Sleep;
 import dev.varve.server.format.Format;
 import dev.varve.server.route.Request;
 import dev.varve.tx.Author;
@@ -122,6 +123,7 @@ public final class Transact implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     long runNs = System.nanoTime();
+    Sleep sleep = new Sleep(System::nanoTime, () -> System.currentTimeMillis() * 1000);
     if (key != null && key.isBlank()) {
       throw VarveException.invalid("--key is empty");
     }
@@ -166,7 +168,7 @@ public final class Transact implements Callable<Integer> {
                 one ->
                     client.call("/v1/transact", one, options.format(), options.limit(one)).body(),
                 fields,
-                () -> (System.nanoTime() - beganNs) / 1000,
+                () -> (System.nanoTime() + sleep.ns() - beganNs) / 1000,
                 refused -> keys.attemptAfter(item, refused));
         saved = true;
         Console.print(options.format(), reply);

@@ -372,6 +372,11 @@ class RunKeysTest {
     run("raced", List.of(1, 2), 2);
     long refused = highestRefused(lone);
     assertThatThrownBy(() -> keys.attemptAfter(lone, refused)).hasMessageContaining("another run");
+    assertThatThrownBy(
+            () -> varve.transact(TxRequest.of(List.of(Map.of("no/such", 1))).withKey("raced")))
+        .hasMessageContaining("no/such");
+    assertThatThrownBy(() -> keys.attemptAfter(lone, highestRefused(lone)))
+        .hasMessageContaining("another run");
   }
 
   @Test
@@ -402,7 +407,7 @@ class RunKeysTest {
     if (markIsPassed) {
       varve.importAll(job(name, "2"));
       Map<String, Object> bad = payment(name, 9, name + "/2");
-      bad.put("attempt", highestRefused(new Item("here", null, 9, true, bad)) + 1);
+      bad.put("attempt", highestRefused(new Item("here", null, 9, true, bad)) + 5000);
       bad.put("data", List.of(Map.of("no/such", 1)));
       assertThatThrownBy(() -> transact(bad)).hasMessageContaining("no/such");
     } else {

@@ -3,6 +3,7 @@ package dev.varve.peer.imports;
 import dev.varve.index.refusal.RefusedKey;
 import dev.varve.peer.imports.ImportEncoder.Entry;
 import dev.varve.runtime.Host;
+import dev.varve.runtime.Sleep;
 import dev.varve.tx.protocol.SavedKeys;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ final class EarlierRefusals {
 
   private final Host host;
   private final LongUnaryOperator givenNs;
+  private final Sleep sleep;
   private final Map<String, Long> shutOutNs = new HashMap<>();
 
   /** Sorted, and of all keys that were refused between {@link #listedFromNs} and the session. */
@@ -34,6 +36,7 @@ final class EarlierRefusals {
   EarlierRefusals(Host host, LongUnaryOperator givenNs) {
     this.host = host;
     this.givenNs = givenNs;
+    this.sleep = new Sleep(host::nowNs, host::wallMicros);
   }
 
   /** Takes what the writer has just said, when asked after a session had begun. */
@@ -57,11 +60,12 @@ final class EarlierRefusals {
       List<Entry> due,
       Function<List<String>, long[]> ages,
       Function<List<String>, List<SavedKeys.Saved>> saved) {
-    List<Entry> doubted = due.stream().filter(this::isDoubted).toList();
+    long sleptNs = sleep.ns();
+    List<Entry> doubted = due.stream().filter(entry -> isDoubted(entry, sleptNs)).toList();
     for (int i = 0; i < MOST_QUESTIONS && !doubted.isEmpty(); i++) {
       List<Entry> asked = doubted;
       long[] micros = ages.apply(keys(asked));
-      long heardNs = host.nowNs();
+      long heardNs = host.nowNs() + sleep.ns();
       doubted =
           IntStream.range(0, micros.length)
               .filter(
@@ -76,8 +80,8 @@ final class EarlierRefusals {
         .findFirst();
   }
 
-  private boolean isDoubted(Entry entry) {
-    return givenNs.applyAsLong(entry.number()) - listedFromNs <= 0
+  private boolean isDoubted(Entry entry, long sleptNs) {
+    return givenNs.applyAsLong(entry.number()) - listedFromNs <= sleptNs
         || Arrays.binarySearch(listed, RefusedKey.Name.hashOf(entry.key())) >= 0;
   }
 

@@ -23,9 +23,12 @@ public record PlaceKeys(String name) {
    */
   private static final long MARK = 1_000_000_007;
 
+  /** Each later refusal of the key takes the next attempt, and must not wipe the mark. */
+  private static final long LATER_REFUSALS = 1000;
+
   /** Takes the highest attempt of a key that was refused. */
   public static boolean isShutOut(long refused) {
-    return refused > 0 && refused % MARK == 0;
+    return refused >= MARK && refused % MARK < LATER_REFUSALS;
   }
 
   /** Returns the attempt that shuts a key out, given the highest that was refused. */
