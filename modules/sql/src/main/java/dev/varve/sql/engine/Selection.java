@@ -189,11 +189,25 @@ final class Selection {
       }
     } else {
       Expr value = scope.resolve(output.value());
-      names.add(output.alias() == null ? label(value) : output.alias().text());
+      names.add(output.alias() == null ? withCapitals(label(value), value) : output.alias().text());
       stored.set(outputs.size(), translator.storedNames.contains(names.getLast()));
       outputs.add(value);
     }
     checkWidth(outputs.size());
+  }
+
+  /** Only a translation shows whether a subquery's result is a stored column, with its capitals. */
+  private String withCapitals(String name, Expr value) {
+    if (value instanceof Cast cast) {
+      return withCapitals(name, cast.value());
+    }
+    return value instanceof Subquery subquery
+            && subquery.use().isEmpty()
+            && run.context.db().schema().attributes().stream()
+                .map(attribute -> attribute.ident().name())
+                .anyMatch(own -> own.equalsIgnoreCase(name) && !own.equals(name))
+        ? firstOfStar(subquery.query())
+        : name;
   }
 
   private static void checkWidth(int entries) {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a client has asked of the settings that choose the basis, since it was last told that the
- * connection is ready or a transaction ended. An error loses all of it: what ran is undone, and the
- * rest is refused or skipped.
+ * connection is ready, a transaction ended or a savepoint was made. An error loses all of it: what
+ * ran is undone, and the rest is refused or skipped.
  */
 final class Choices {
   /** What looks like a blank, a quote or nothing, but is part of a word to PostgreSQL. */

@@ -40,6 +40,12 @@ final class Protocol implements AutoCloseable {
   /** The texts that an error in the message in hand would keep from running, if they are known. */
   private List<String> inHand = List.of();
 
+  /**
+   * A statement that awaits arguments, and whose description has been asked for. JDBC binds it in
+   * the next message, and keeps this description for that moment's table.
+   */
+  private @Nullable String undescribed;
+
   Protocol(SqlServer server, Conversation conversation, Settings settings, Reads reads) {
     this.server = server;
     this.conversation = conversation;
@@ -54,6 +60,14 @@ final class Protocol implements AutoCloseable {
 
   /** Throws if the connection cannot go on. */
   void answer(Message message) {
+    String awaited = undescribed;
+    undescribed = null;
+    if (awaited != null && message.kind() == 'B' && message.start(1).equals(awaited)) {
+      undescribed = awaited;
+    } else if (awaited != null && !attempt(message, () -> describe(false, awaited))) {
+      skipping = true;
+      conversation.flush();
+    }
     switch (message.kind()) {
       case 'S' -> {
         skipping = false;
@@ -117,6 +131,7 @@ final class Protocol implements AutoCloseable {
       }
       inHand.forEach(transaction::lose);
       transaction.fail();
+      undescribed = null;
       return false;
     } finally {
       inHand = List.of();
@@ -163,7 +178,7 @@ final class Protocol implements AutoCloseable {
       }
       try (Portal portal = new Portal(statement, List.of(), List.of(), Message.Formats.TEXT)) {
         if (!statement.columns().isEmpty()) {
-          describe(statement, portal.formats);
+          describeRows(statement, portal.formats);
         }
         execute(portal, 0);
       }
@@ -175,7 +190,15 @@ final class Protocol implements AutoCloseable {
     switch (message.kind()) {
       case 'P' -> parse(message);
       case 'B' -> bind(message);
-      case 'D' -> describe(message.namesPortal(), message.string());
+      case 'D' -> {
+        boolean isPortal = message.namesPortal();
+        String name = message.string();
+        if (!isPortal && statements.get(name).awaitsArguments()) {
+          undescribed = name;
+        } else {
+          describe(isPortal, name);
+        }
+      }
       case 'E' -> {
         Portal portal = portals.get(message.string());
         int limit = Math.max(0, message.integer());
@@ -252,6 +275,8 @@ final class Protocol implements AutoCloseable {
   }
 
   private void bind(Message message) {
+    boolean describes = undescribed != null;
+    undescribed = null;
     String name = message.string();
     Statement kept = statements.get(message.string());
     admit(kept.sql(), kept.command());
@@ -271,6 +296,9 @@ final class Protocol implements AutoCloseable {
                   : Texts.parse(type, Message.text(bytes.slice()), zone);
         };
     Statement statement = settle(kept, given);
+    if (describes) {
+      describe(statement, null);
+    }
     statement.requireToldParameters();
     if (count != statement.oids().size()) {
       throw Message.violation(
@@ -313,10 +341,13 @@ final class Protocol implements AutoCloseable {
   private void describe(boolean isPortal, String name) {
     Statement kept = isPortal ? portals.get(name).statement : statements.get(name);
     admit(kept.sql(), kept.command());
-    Statement statement = settle(kept, null);
-    statement.tell(!isPortal);
-    if (isPortal) {
-      portals.get(name).isDescribed = true;
+    describe(settle(kept, null), isPortal ? portals.get(name) : null);
+  }
+
+  private void describe(Statement statement, @Nullable Portal portal) {
+    statement.tell(portal == null);
+    if (portal != null) {
+      portal.isDescribed = true;
     } else {
       out.add(
           't',
@@ -328,11 +359,11 @@ final class Protocol implements AutoCloseable {
     if (statement.columns().isEmpty()) {
       out.add('n');
     } else {
-      describe(statement, isPortal ? portals.get(name).formats : Message.Formats.TEXT);
+      describeRows(statement, portal != null ? portal.formats : Message.Formats.TEXT);
     }
   }
 
-  private void describe(Statement statement, Message.Formats formats) {
+  private void describeRows(Statement statement, Message.Formats formats) {
     // A letter takes up to three bytes, and a buffer grows by doubling.
     int bytes = 6 * statement.columns().stream().mapToInt(each -> each.name().length()).sum();
     working.add(bytes);

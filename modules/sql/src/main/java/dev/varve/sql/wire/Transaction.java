@@ -92,6 +92,7 @@ final class Transaction {
               .formatted(MAX_SAVEPOINTS, MAX_NAME_LENGTH));
     }
     savepoints.add(new Savepoint(name, settings.save()));
+    choices = new Choices(true);
   }
 
   void release(String name) {

@@ -54,6 +54,21 @@ class NamesAndParametersTest {
   }
 
   @Test
+  void aSubqueryPassesOnAStoredColumnsCapitals() {
+    String sql =
+        """
+        SELECT (SELECT z.paidAt FROM pay z WHERE z.amount = y.amount),
+          (SELECT (SELECT x.paidAt FROM pay x WHERE x.amount = z.amount) FROM pay z WHERE z.amount = y.amount)::date,
+          (SELECT z.due AS paidAt FROM pay z WHERE z.amount = y.amount)
+        FROM pay y GROUP BY y.amount
+        """;
+    assertThat(Engine.SHARED.prepare(Books.context(varve.db()), sql, List.of()).columns())
+        .map(Engine.Column::name)
+        .containsExactly("paidAt", "paidAt", "paidat");
+    assertThat(ask(sql)).hasSize(2);
+  }
+
+  @Test
   void aHistorysOwnColumnsKeepTheirNames() {
     assertThat(ask("SELECT DISTINCT _from_t FROM pay FOR SYSTEM_TIME ALL")).containsExactly("2");
     assertThat(ask("SELECT max(_from_t) FROM pay")).containsExactly("777");

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.Timestamp;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -187,6 +188,26 @@ class BasisTest {
               .formatted(i));
       client.send('B', "", "", NONE, NONE, NONE).send('D', 'P', "").send('E', "", 0);
       assertThat(client.send('S').replies()).contains(" SELECT ").endsWith("ZI");
+    }
+  }
+
+  /** JDBC describes such a statement, and not its portal, once it has a parameter of no type. */
+  @Test
+  void aTableAsOfAnInstantIsReadInEveryTransaction() throws Exception {
+    Timestamp moment = Timestamp.from(port.varve.transact("[]").instant());
+    port.varve.transact(
+        "[{:db/ident :claim/age :db/valueType :db.type/long :db/cardinality :db.cardinality/one}]");
+    try (Connection abe = port.connect("abe", "prepareThreshold", "2")) {
+      abe.setAutoCommit(false);
+      for (int i = 0; i < 5; i++) {
+        try (PreparedStatement all =
+            abe.prepareStatement(
+                "SELECT * FROM claim FOR SYSTEM_TIME AS OF ? WHERE number = 'C-1'")) {
+          all.setTimestamp(1, moment);
+          assertThat(text(all.executeQuery())).endsWith("|north|99.00");
+        }
+        abe.rollback();
+      }
     }
   }
 

@@ -71,9 +71,12 @@ class ProtocolTest {
               client.query(
                   "SELECT ';'; SET varve.as_of = 2;" + RESERVE + "; RESET varve.as_of;" + RESERVE))
           .isEqualTo("T [;] SELECT 1 SET T [10.50] SELECT 1 RESET T [99.00] SELECT 1 ZI");
-      assertThat(client.query("SET varve.as_of = 2; SELECT nothing FROM claim; SELECT 1"))
-          .isEqualTo("SET E42703 ZI");
-      assertThat(client.query("SHOW varve.as_of")).isEqualTo("T [newest] SHOW ZI");
+      assertThat(
+              client.query(
+                  "SET TimeZone = 'Europe/Berlin'; SET varve.as_of = 2; SELECT nothing FROM claim; SELECT 1"))
+          .isEqualTo("SET SET E42703 ZI");
+      assertThat(client.query("SHOW TimeZone")).isEqualTo("T [UTC] SHOW ZI");
+      assertThat(client.query("SHOW varve.as_of")).isEqualTo("T [refused] SHOW ZI");
     }
   }
 
