@@ -12,6 +12,7 @@ import dev.varve.server.auth.Token;
 import dev.varve.server.http.ServerConfig;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -255,6 +256,10 @@ class ApiTest {
     assertThat(page.at("next")).isEqualTo(3L);
     assertThat(page.at("result", 1, "facts").toString())
         .contains("a=claim/number, v=C-0, t=2, added=true");
+    Instant second = Instant.parse((String) page.at("result", 1, "instant"));
+    assertThat(http.get("/v1/log?to=3&from=" + second).column("t")).containsExactly(2L, 3L);
+    assertThat(http.get("/v1/log?to=3&from=" + second.plusNanos(1)).column("t"))
+        .containsExactly(3L);
     assertThat(http.get("/v1/log?from=3&to=3").text()).doesNotContain("\"next\"");
     assertThat(http.get("/v1/log").column("t")).hasSize((int) connection.db().t());
     assertThat(http.get("/v1/log?from=" + (connection.db().t() + 1)).column("t")).isEmpty();

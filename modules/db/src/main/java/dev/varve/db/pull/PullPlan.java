@@ -187,6 +187,17 @@ final class PullPlan {
         || (named != null && Arrays.binarySearch(selected, named.id()) < 0);
   }
 
+  private static void requireNoTransformOfNames(PullPattern.Selection selection, Keyword name) {
+    PullPattern.Transform transform = selection.options().transform();
+    if (transform != null && transform != PullPattern.Transform.STR) {
+      throw VarveException.invalid(
+          selection.place()
+              + ": only str transforms "
+              + name
+              + ", which is not one text, keyword or symbol");
+    }
+  }
+
   private static final class Resolver {
     private final Schema schema;
     private final Supplier<Db> db;
@@ -215,6 +226,7 @@ final class PullPlan {
     private Step step(PullPattern.Selection selection, int place) {
       Keyword name = selection.name();
       if (name.equals(PullPattern.ID)) {
+        requireNoTransformOfNames(selection, name);
         return new Step(selection, null, false, null, place);
       }
       String text = name.text();
@@ -243,16 +255,8 @@ final class PullPlan {
                 + attribute.type().label()
                 + ", and only a ref can be followed");
       }
-      PullPattern.Transform transform = selection.options().transform();
-      if (attribute != null
-          && transform != null
-          && transform != PullPattern.Transform.STR
-          && (attribute.many() || !NAMES.contains(attribute.type()))) {
-        throw VarveException.invalid(
-            selection.place()
-                + ": only str transforms "
-                + attribute.ident()
-                + ", which is not one text, keyword or symbol");
+      if (attribute != null && (attribute.many() || !NAMES.contains(attribute.type()))) {
+        requireNoTransformOfNames(selection, attribute.ident());
       }
       return new Step(
           attribute == null ? selection : selection.forValuesOf(attribute.type()),

@@ -111,6 +111,9 @@ class PullTest {
     refuse(
         "[[:claim/tags :xform name]]",
         "pattern[0]: only str transforms :claim/tags, which is not one text, keyword or symbol");
+    refuse(
+        "[[:db/id :xform name]]",
+        "pattern[0]: only str transforms :db/id, which is not one text, keyword or symbol");
   }
 
   @Test

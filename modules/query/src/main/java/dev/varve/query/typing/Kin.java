@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The types of some inputs as they were written, for an input that meets nothing else. */
 final class Kin {
+  private static final Pattern WITH_COMMAS = Pattern.compile("-?\\d{1,3}(?:,\\d{3})++(?:\\.\\d+)?");
+  private static final Pattern WITH_DECIMAL_COMMA = Pattern.compile("-?\\d++(?:\\.\\d{3})*+,\\d+");
+
   private final Set<ValueType> kinds = EnumSet.noneOf(ValueType.class);
 
   /** Whether there is a set, a map or nil. */
@@ -115,13 +119,25 @@ final class Kin {
       List<Number> read =
           texts.stream()
               .sorted(Ordering::compare)
-              .flatMap(text -> Stream.ofNullable(number(text, true)))
+              .flatMap(text -> Stream.ofNullable(number(ungrouped(text), true)))
               .toList();
       misorders =
           IntStream.range(1, read.size())
               .anyMatch(i -> Numbers.compare(read.get(i - 1), read.get(i)) >= 0);
     }
     return misorders;
+  }
+
+  /** Rewrites an amount such as 1,000.00 or 90,50, which is a number to whoever reads it. */
+  private static String ungrouped(String text) {
+    if (text.indexOf(',') < 0) {
+      return text;
+    }
+    return WITH_COMMAS.matcher(text).matches()
+        ? text.replace(",", "")
+        : WITH_DECIMAL_COMMA.matcher(text).matches()
+            ? text.replace(".", "").replace(',', '.')
+            : text;
   }
 
   /** Reads a text as a decimal, unless it is written as a whole number and is in no arithmetic. */

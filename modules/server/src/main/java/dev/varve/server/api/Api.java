@@ -228,7 +228,7 @@ final class Api {
 
   Object history(Request request) {
     Object entity = request.required("entity");
-    Object from = request.moment("from");
+    Object from = request.start("from");
     boolean components = request.flag("components");
     int limit = (int) request.number("limit", 1, Integer.MAX_VALUE, Integer.MAX_VALUE);
     String cursor = request.text("cursor");
@@ -309,7 +309,7 @@ final class Api {
   }
 
   private Object logPage(Request request, Allowance memory) {
-    Object from = request.moment("from");
+    Object from = request.start("from");
     long limit = request.number("limit", 1, Long.MAX_VALUE, LOG_PAGE_TRANSACTIONS);
     Moments moments = new Moments(peer, request);
     Database db = moments.at(request.moment("to"));

@@ -24,7 +24,7 @@ final class Moments {
     this.request = request;
     List<@Nullable Object> named = new ArrayList<>();
     named.add(request.moment("since"));
-    named.add(before(request.moment("from")));
+    named.add(before(request.start("from")));
     for (Request source : request.sources()) {
       named.add(source.moment("asOf"));
       named.add(source.moment("since"));

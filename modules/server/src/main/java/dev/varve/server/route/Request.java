@@ -16,6 +16,7 @@ import dev.varve.server.auth.Caller;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
@@ -248,11 +249,23 @@ public final class Request {
       case Long t when t >= 0 && (Ids.isPossible(Ids.number(t)) || t == Long.MAX_VALUE) ->
           Ids.number(t);
       case Instant instant -> instant;
-      // No transaction falls between two microseconds, so finer digits change no answer.
+      // No transaction falls between two microseconds.
       case String text ->
           at(name, () -> Instants.ofMicros(Instants.toMicros(Instants.parse(text))));
       default -> throw wrong(name, "a transaction number or an ISO-8601 instant with an offset");
     };
+  }
+
+  /** Returns a {@link #moment} that starts a range, and so is rounded up. */
+  public @Nullable Object start(String name) {
+    Object moment = moment(name);
+    Object exact =
+        fields.get(name) instanceof String text && moment instanceof Instant
+            ? Instants.parse(text)
+            : moment;
+    return exact instanceof Instant instant
+        ? instant.plusNanos(999).truncatedTo(ChronoUnit.MICROS)
+        : moment;
   }
 
   /** Returns the basis that the caller asked for, cut at a {@link #moment}. */
