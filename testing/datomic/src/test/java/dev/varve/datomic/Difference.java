@@ -36,7 +36,8 @@ enum Difference {
   REF_IN_A_TUPLE(node -> node),
   CAS_ON_A_NAMED_ENTITY("Compare failed: (:kind/|\\[)"),
   TOTAL_WITHOUT_AN_ENTITY("would count equal values once"),
-  TOTAL_BESIDE_ANOTHER_AGGREGATE("would count one value several times"),
+  TOTAL_BESIDE_ANOTHER_AGGREGATE(
+      "would count one value several times, for the rows of another aggregate"),
   TUPLES_OF_TWO_TYPES("a (tuple of|list, each) .*(never meets|here, and) a (tuple of|list, each)"),
   TWO_SWAPS("by a second call or swap"),
   LEFT_OF_A_RETRACTED_ENTITY("which this transaction retracts"),

@@ -2,6 +2,7 @@ package dev.varve.datomic;
 
 import dev.varve.datomic.Draft.Variable;
 import dev.varve.model.text.Edn;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -34,7 +35,12 @@ final class QueryComparison {
       Pattern.compile("(?:once:|Otherwise) write (:with[ ?\\w]+)");
   private static final Pattern VARIABLE = Pattern.compile("\\?\\w+");
   private static final Pattern ALONE =
-      Pattern.compile("(\\(\\w+ \\S+\\)) would .* of its own, with (?:no :with|(:with[ ?\\w]+))");
+      Pattern.compile(
+          "(\\(\\w+ \\S+\\)) would .* alone with (:with[ ?\\w]+)\\. .* of its own, with (?:no :with|(:with[ ?\\w]+))");
+  private static final Pattern ALIKE =
+      Pattern.compile("\\(\\w+ (\\S+)\\) would .* two (given rows|members) are alike");
+  private static final Pattern GROUND = Pattern.compile("\\[\\(ground (.*)\\) \\[");
+  private static final Pattern MEMBERS = Pattern.compile("\\((vector|\\S*split) .*\\.\\.\\.]]");
 
   private final Dice dice;
   private final Translator translator;
@@ -177,11 +183,15 @@ final class QueryComparison {
     followRemedy(elements, with, varve);
   }
 
-  /** A total that Varve refused has to run in the way that the refusal gave. */
+  /**
+   * A total that Varve refused has to run in each way that the refusal gave, and one of those has
+   * to keep all the rows that were asked for.
+   */
   private void followRemedy(List<String> elements, String first, Outcome refused) {
     Matcher with = REMEDY.matcher(refused.refused() ? refused.refusal() : "");
     Matcher alone = ALONE.matcher(refused.refused() ? refused.refusal() : "");
     if (with.find()) {
+      requireRows(elements, first, elements + with.group(1), refused);
       compareRemedied(elements, with.group(1));
     } else if (alone.find()) {
       List<String> own =
@@ -189,7 +199,7 @@ final class QueryComparison {
               .filter(one ->
                   one.equals(alone.group(1)) || one.startsWith("?") || one.startsWith("(pull"))
               .toList();
-      String once = Objects.requireNonNullElse(alone.group(2), "");
+      String once = Objects.requireNonNullElse(alone.group(3), "");
       if (rowsOf(elements + first + once) <= rowsOf(own + once)) {
         report.mismatch(
             origin + " " + draft.ask(view, String.join(" ", elements) + " " + first),
@@ -197,13 +207,53 @@ final class QueryComparison {
             refused);
       }
       compareRemedied(own, once);
+      requireRows(elements, first, own + alone.group(2), refused);
+      compareRemedied(own, alone.group(2));
+      List<String> others = elements.stream().filter(one -> !one.equals(alone.group(1))).toList();
+      List<String> rest = new ArrayList<>(variables(elements + first + once));
+      rest.removeAll(variables(others.toString()));
+      compareRemedied(others, rest.isEmpty() ? "" : ":with " + String.join(" ", rest), true);
     }
+  }
+
+  private void requireRows(List<String> elements, String first, String advised, Outcome refused) {
+    if (!variables(advised).containsAll(variables(elements + first))) {
+      report.mismatch(
+          origin + " " + draft.ask(view, String.join(" ", elements) + " " + first),
+          "(advice that drops no variable)",
+          refused);
+    }
+  }
+
+  private static List<String> variables(String text) {
+    return VARIABLE.matcher(text).results().map(MatchResult::group).distinct().toList();
+  }
+
+  /** Tells whether the query is given two rows that start alike, or may make two such members. */
+  private boolean mayRepeat(String what) {
+    if (what.equals("members")) {
+      return Stream.concat(draft.clauses.stream(), draft.rules.stream())
+          .anyMatch(MEMBERS.asPredicate());
+    }
+    return Stream.concat(
+            draft.inputs.values().stream(),
+            draft.clauses.stream()
+                .flatMap(one -> GROUND.matcher(one).results())
+                .map(one -> Edn.parse(one.group(1))))
+        .anyMatch(given ->
+            given instanceof Collection<?> all
+                && all.stream()
+                        .map(row -> row instanceof List<?> cells ? cells.getFirst() : row)
+                        .map(one ->
+                            one instanceof BigDecimal number ? number.stripTrailingZeros() : one)
+                        .distinct()
+                        .count()
+                    < all.size());
   }
 
   /** Returns how many rows Datomic has of the variables in a text. */
   private int rowsOf(String text) {
-    List<String> variables =
-        VARIABLE.matcher(text).results().map(MatchResult::group).distinct().toList();
+    List<String> variables = variables(text);
     Question question =
         draft.ask(view, String.join(" ", variables)).withRepeatsById(translator).withoutEquals();
     Outcome rows = new Reference(translator, draft, variables).ask(question, "relation");
@@ -211,14 +261,26 @@ final class QueryComparison {
   }
 
   private void compareRemedied(List<String> elements, String with) {
+    compareRemedied(elements, with, false);
+  }
+
+  /** Takes whether it is what is left of the query, whose totals have had no remedy yet. */
+  private void compareRemedied(List<String> elements, String with, boolean isRest) {
     Reference reference = new Reference(translator, draft, elements);
     Question question = draft.ask(view, String.join(" ", elements) + " " + with);
     UnaryOperator<Object> bag =
         answer -> Answers.unordered(new Answers.Bag((Collection<?>) answer));
     Outcome varve = question.askVarve().map(bag);
-    if (varve.refused() && ALONE.matcher(varve.refusal()).find()) {
+    String refusal = varve.refused() ? varve.refusal() : "";
+    Matcher alike = ALIKE.matcher(refusal);
+    if (ALONE.matcher(refusal).find() || (isRest && REMEDY.matcher(refusal).find())) {
       followRemedy(elements, with, varve);
-    } else if (varve.refused() && !varve.refusal().contains(" are alike")) {
+    } else if (alike.find()
+        && mayRepeat(alike.group(2))
+        && !variables(with).contains(alike.group(1))) {
+      // Datomic takes equal rows once, which is what this asks for.
+      compareRemedied(elements, (with.isBlank() ? ":with" : with) + " " + alike.group(1), isRest);
+    } else if (varve.refused()) {
       report.mismatch(origin + " with its remedy " + question, "(an answer)", varve);
     } else {
       judge(
