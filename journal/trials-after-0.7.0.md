@@ -41,7 +41,7 @@ The same models read the tests that the fixes changed. These were not as strict 
 | --- | --- |
 | `GuardedPaymentTest`, and `testing/promises/check.py` | Tightened. The harness has not run with the new `check.py` |
 | `ReferenceTest`, and the loader's `CsvTest` | Tightened |
-| `QueryComparison` | Tightened in part. It still excuses a refusal for equal rows after a remedy, and judges an advised query as a new question |
+| `QueryComparison` | Tightened. A refusal for equal rows needs such rows, and the query must then answer for the distinct ones. Advice must keep every variable, and both readings of a refusal and the other aggregates are compared |
 | `BacklogTest`, in place of `PreparationLimiterTest` | Bounded again in part. It lacks the counts of refusals, and allows a cold writer 4 s, since the old 3 s fails. See [admission](admission.md) |
 | `moved_cluster_still_acknowledges.py` | It takes the manual's new first step, and now requires that retirement is what stops the old cluster |
 
@@ -62,25 +62,28 @@ Five leads were reproduced and fixed: [L81](bugs/L81-stopped-disks-give-a-value-
 
 **Clients**
 
-- Python and `varve transact` date a call by a clock that stops while the machine is suspended. The Python client of 0.7.0 still raises attempts by itself.
-- A refusal in Java or an import takes the next attempt, which wipes a mark that shuts a key out (`PlaceKeys.isShutOut`).
-- A copy that was sent 38 ms after its key's refusal heard that conflict again, and not `refused-before`. W376 may have been its cause.
-- Tried families are above 2^31, and some caches cast a family to `int`.
-- `from` with nanoseconds is rounded down, so a poller that adds 1 ns gets a transaction again. In a CSV of one column, nil and the empty text are alike.
-- A query with `with` and `limit` gives a `next` that is always refused. A slow stream keeps its unsaved transaction, uncounted.
-- Two limits are not stated: a history of over 500,000 components, and a SQL table of 17,000 attributes.
+Three were bugs, and are fixed as W399 to W401. The two limits that were not stated are now in the manual. These are left:
+
+- A slow stream keeps its unsaved transaction, uncounted.
+- The Python client of 0.7.0 still raises attempts by itself, which only its upgrade ends.
+- A copy that was sent 38 ms after its key's refusal heard that conflict again, and not `refused-before`. W376 may have been its cause. It saved nothing.
+
+These are no bugs, by reading:
+
+- Tried families are above 2^31, and some caches cast a family to `int`. `Screen` and the bitmaps read that as unsigned, and the others mask it, or take only saved facts.
+- In a CSV of one column, nil is written as `""`, since most readers skip a blank line.
+- A query with `with` and `limit` gives a `next` that is refused. Without it the answer would seem whole, and the refusal says to page by `:offset`.
 
 **Queries and SQL**
 
-- Today's figures followed `SET varve.as_of = 2; LISTEN x`, and a `SET` with curly quotes. After `BEGIN; SELECT set_config('varve.as_of', '2'::text, true)` and `ROLLBACK`, queries were still refused.
-- Two branches with `(min ?r 25M)` count once. The `max` of the given texts "1,000.00" and "90.00" is "90.00".
-- `[:db/id :xform name]` silently leaves its key out.
-- Equal given rows that no result uses are now refused. So are an input that meets a float and a long, and a default of `false` behind `boolean`.
-- `(SELECT z.paidAt …)` names its column `paidat`. An `=` in `ON` can cost an `IN` its index.
+The wrong answers are fixed with W394 and W397, and as W402 to W404. These are left, and give no wrong answer:
+
+- Equal given rows that no result uses are refused. So are an input that meets a float and a long, and a default of `false` behind `boolean`.
+- An `=` in `ON` can cost an `IN` its index.
 
 **Loading**
 
-- Two rows with the key `4.001234567890123E16` merged. A total under only two rows was saved.
+Both were bugs, and are fixed as W405 and W406.
 
 **Erasure**
 

@@ -14,7 +14,7 @@ The fixes of [C423](C423-ordinary-table-taken-for-totals.md) and [C424](C424-sou
 
 ## Fix
 
-A row whose key is the first word among numbered keys is a total if all its numbers are sums and one is over 20. A sum that is unlikely by chance is now found under only two rows, too.
+A row whose key is the first word among numbered keys is a total if all its numbers are sums and one is over 20.
 Quoted cells with blanks no longer show a writer's habit, in any number of columns. A quoted word with a letter beyond ASCII still does.
 
 ## Cost
