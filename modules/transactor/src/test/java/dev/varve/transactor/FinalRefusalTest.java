@@ -19,7 +19,9 @@ import dev.varve.model.Viewer;
 import dev.varve.model.text.Edn;
 import dev.varve.peer.imports.ImportQueue;
 import dev.varve.peer.imports.Importer;
+import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
+import dev.varve.simhost.SimHost;
 import dev.varve.simhost.SimNetwork;
 import dev.varve.tx.protocol.EncodedRequest;
 import dev.varve.tx.protocol.TxProtocol;
@@ -212,18 +214,19 @@ class FinalRefusalTest {
   @Test
   void anImportStopsAtAKeyThatWasRefusedWhileItsMachineWasSuspended() {
     List<ImportItem> items = List.of(() -> request(SWAP, "k"));
+    SimHost laptop = rig.world.host("peer-2", Role.PEER);
     SimNetwork.Trap losing =
         rig.world.network().drop(one -> one.rpc().equals(TxProtocol.LOAD.name()));
     CompletableFuture<?> imported =
-        rig.peer.spawn(() -> Importer.run(rig.peer, rig.cluster, Import.of("load", items)));
+        laptop.spawn(() -> Importer.run(laptop, rig.cluster, Import.of("load", items)));
     rig.run(1000);
-    rig.peer.pause();
+    laptop.pause();
     assertThat(rig.outcome(rig.a.offer("k", SWAP, Duration.ZERO))).isEqualTo("cas");
     rig.a.commit("undo", UNDO);
     losing.close();
     rig.run(60_000);
-    rig.peer.sleptFor(Duration.ofMinutes(1));
-    rig.peer.resume();
+    laptop.sleptFor(Duration.ofMinutes(1));
+    laptop.resume();
     rig.run(60_000);
     assertThat(imported).isCompletedExceptionally();
     assertThat(rig.logged(BuiltIns.TX_KEY)).doesNotContain("k");
