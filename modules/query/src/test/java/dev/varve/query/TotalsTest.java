@@ -397,6 +397,19 @@ class TotalsTest {
     String filtered = where.replace(" [?other :claim/status ?s]", "");
     assertThat(ask("(sum ?x)", "?p", filtered)).isEqualTo("" + parts * last * last);
     assertThat(ask("(sum ?x)", "?p ?c", where)).isEqualTo("" + parts * last * last);
+    Matcher fewer =
+        Pattern.compile("each of .*\\?other.*, use :with ([ ?\\w]+)\\.")
+            .matcher(ask("(sum ?x)", "", where));
+    assertThat(fewer.find()).isTrue();
+    assertThat(ask("(sum ?x)", fewer.group(1), where)).isEqualTo("" + parts * last * last);
+    String signed =
+        """
+        (or-join [?c ?p ?x]
+          (and [?c :claim/status :open] [?c :claim/parts ?p] [?p :part/amount ?a] [(* ?a 2) ?x])
+          (and [?c :claim/status :closed] [?c :claim/parts ?p] [?p :part/amount ?a] [(+ ?a 10) ?x]))
+        [(ground [1 2]) [?i ...]] [?c :claim/number ?n] [(>= ?i 0)] [?any :claim/number] [(!= ?any ?c)]\
+        """;
+    assertThat(ask("(sum ?x)", "?p", signed)).isEqualTo("" + parts * 2 * last);
   }
 
   private void check() {

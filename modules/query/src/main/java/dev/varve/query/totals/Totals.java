@@ -193,7 +193,20 @@ public final class Totals {
       if (trace.picked != null) {
         readings.add("to take each given row just once, put " + trace.picked + " in :with");
       }
-      if ((trace.isUnowned || !trace.doubted.isEmpty()) && named.size() > 1) {
+      List<String> pickers = trace.pickersBeforeDoubts();
+      if (trace.isStored() && !pickers.isEmpty()) {
+        Set<String> fewer = new LinkedHashSet<>(with);
+        fewer.removeAll(
+            trace.named(term -> trace.doubted.contains(term) && !trace.required.contains(term)));
+        List<String> further =
+            with.stream().filter(one -> !fewer.contains(one) && !pickers.contains(one)).toList();
+        fewer.addAll(pickers);
+        if (!further.isEmpty()) {
+          readings.add(
+              "not to count it for each of %s, use :with %s"
+                  .formatted(String.join(" ", further), String.join(" ", fewer)));
+        }
+      } else if (trace.isUnowned && named.size() > 1) {
         readings.add(
             "to count it for only some of " + String.join(" ", named) + ", put those in :with");
       }

@@ -180,6 +180,17 @@ final class Trace {
         .toList();
   }
 
+  /** Returns the variables that pick the value, if only what leads to them is in doubt. */
+  List<String> pickersBeforeDoubts() {
+    List<Term> open =
+        top.pickers.stream()
+            .filter(one -> one instanceof Term.Variable && !isCounted(top, one))
+            .toList();
+    return open.containsAll(doubted) || !open.stream().allMatch(this::isNamed)
+        ? List.of()
+        : open.stream().map(one -> ((Term.Variable) one).name().text()).distinct().toList();
+  }
+
   /** Returns a name for each of the others, with what it takes to bind that. */
   Map<String, String> unnamed() {
     Map<String, String> all = new LinkedHashMap<>();
@@ -578,7 +589,7 @@ final class Trace {
   }
 
   /** Any argument may choose among branches that have numbers of their own. */
-  private static void notePickers(Frame frame, Clause.Use use, List<Branch> branches) {
+  private void notePickers(Frame frame, Clause.Use use, List<Branch> branches) {
     for (Branch branch : branches) {
       Frame inner = branch.frame();
       if (inner.isOwn()) {
@@ -587,6 +598,7 @@ final class Trace {
       for (int i = 0; i < use.args().size(); i++) {
         Term parameter = inner.written.head().get(i);
         if (!isTaken(inner, parameter)
+            && !pickers.isSettled(inner, parameter)
             && (inner.pickingParameters.contains(parameter)
                 || (inner.isOwn() && use.rule().bodies.size() > 1))) {
           frame.pickers.add(use.args().get(i));
