@@ -41,6 +41,7 @@ import dev.varve.model.VarveException;
 import dev.varve.model.Viewer;
 import dev.varve.peer.relayed.EntityRead;
 import dev.varve.peer.relayed.RelayFollower;
+import dev.varve.peer.relayed.RelayedDb;
 import dev.varve.peer.relayed.RelayedQueries;
 import dev.varve.query.ast.Source;
 import dev.varve.runtime.Host;
@@ -319,7 +320,28 @@ final class PeerDatabase implements Database {
 
   @Override
   public @Nullable Map<Keyword, Object> pull(Object pattern, Object entity) {
+    RelayFollower relayed = shared.relayed();
+    VarveException refusal =
+        relayed != null && relayed.db().isShedding() ? refusal(relayed.db(), entity) : null;
+    if (refusal != null) {
+      // Each frame that it unwinds costs microseconds, so it is thrown in the first.
+      throw refusal;
+    }
     return counted(time, () -> pullInTime(pattern, entity));
+  }
+
+  /** Judges a pull that is no part of another read, and would begin with a call. */
+  private @Nullable VarveException refusal(RelayedDb relayed, Object entity) {
+    Db later = cut.soFar();
+    if (shared.host().deadline() != null
+        || isView()
+        || !whole(later).isSaved()
+        || !relayed.callsForReads()) {
+      return null;
+    }
+    Key value = Lookups.value(later, entity);
+    Key key = entity instanceof Long e && Ids.isOrdinary(e) ? Key.holding(e) : value;
+    return key == null ? null : relayed.refusal(key, value != null, later.t(), cut.unknownMicros());
   }
 
   /** Makes a read whose wait, answered or not, goes into the peer's histogram. */

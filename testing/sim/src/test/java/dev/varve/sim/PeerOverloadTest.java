@@ -91,6 +91,55 @@ class PeerOverloadTest {
   }
 
   @Test
+  void aSurgeThatTheApplicationsThreadsHideIsShedWithinThreeSeconds() {
+    onNarrowLink(load -> {
+      int best = load.capacity();
+      load.offer(best * 9 / 10, 10);
+      load.offer(USUAL, 10);
+
+      List<Result> reads = load.results(load.throughPool(128, 2 * best, 0, 5));
+      assertThat(reads).as("reads that have had a thread").hasSize(10 * best);
+      List<Result> last = reads.subList(6 * best, reads.size());
+      assertThat(last).filteredOn(Result::isPrompt).hasSizeGreaterThan(2 * best * 9 / 10);
+      assertThat(last)
+          .filteredOn(result -> !result.isPrompt())
+          .containsOnly(new Result(ErrorCode.OVERLOADED, Duration.ZERO));
+    });
+  }
+
+  @Test
+  void aNewPeerMakesUpForTheTimeThatItTookToStart() {
+    onNarrowLink(load -> {
+      List<Result> reads = load.results(load.throughPool(128, USUAL, 60 * USUAL, 30));
+      assertThat(reads).hasSize(90 * USUAL).allMatch(Result::isAnswered);
+    });
+  }
+
+  @Test
+  void aPeerThatRefusesStillAnswersMostOfWhatItCould() {
+    onNarrowLink(load -> {
+      int best = load.capacity();
+      load.offer(USUAL, 25);
+      load.stage.network.limit("p1", BYTES_A_SECOND * USUAL / best * 3 / 4);
+      // No refusal can take this part of the delay away, as on a machine that others fill.
+      load.moveRelayAway();
+
+      List<Result> reads = load.results(load.throughPool(32, 20));
+      assertThat(reads).anyMatch(result -> result.failure == ErrorCode.OVERLOADED);
+      assertThat(reads).filteredOn(Result::isAnswered).hasSizeGreaterThan(reads.size() * 7 / 10);
+    });
+  }
+
+  @Test
+  void readsThatHaveLongQueuedInThePeerOpenNoStorage() {
+    onNarrowLink(load -> {
+      List<Result> reads = load.results(load.atOnce(4 * load.capacity()));
+      assertThat(load.figure("segment_client_requests")).as("to storage").isZero();
+      assertThat(reads).allMatch(Result::isAnswered);
+    });
+  }
+
+  @Test
   void aSlowSpellAndMakingUpForItAreNoOverload() {
     onNarrowLink(load -> {
       int best = load.capacity();
@@ -378,15 +427,20 @@ class PeerOverloadTest {
 
     /** Offers the usual rate to so many threads, and returns the reads that have had one. */
     List<CompletableFuture<Result>> throughPool(int size, int seconds) {
+      return throughPool(size, USUAL, 0, seconds);
+    }
+
+    /** As {@link #throughPool(int, int)}, at any rate and with some that are due already. */
+    List<CompletableFuture<Result>> throughPool(int size, int perSecond, int overdue, int seconds) {
       List<CompletableFuture<Result>> reads = new ArrayList<>();
       List<CompletableFuture<Result>> threads = new ArrayList<>();
-      for (int due = 1; due <= seconds * USUAL; due++) {
+      for (int due = overdue + 1; due <= overdue + seconds * perSecond; due++) {
         threads.removeIf(CompletableFuture::isDone);
         List<CompletableFuture<Result>> begun =
             atOnce(Math.min(size - threads.size(), due - reads.size()));
         threads.addAll(begun);
         reads.addAll(begun);
-        stage.world.runFor(Duration.ofSeconds(1).dividedBy(USUAL));
+        stage.world.runFor(Duration.ofSeconds(1).dividedBy(perSecond));
       }
       return reads;
     }

@@ -8,7 +8,6 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,12 +30,6 @@ final class BusySpell {
   /** An overloaded peer has no time to load the engine, and can shed only reads that call. */
   private static final long CALM_NS = Duration.ofMinutes(1).toNanos();
 
-  /** A spell is overloaded once so many reads are under way, on average, and they take so long. */
-  private static final int CROWD = 24;
-
-  private static final long LATE_NS = Duration.ofMillis(20).toNanos();
-  private static final long JUDGED_NS = Duration.ofSeconds(1).toNanos();
-
   /** A datom takes about twice this, and a peer seldom reads all of them. */
   private static final int CACHE_BYTES_PER_DATOM = 12;
 
@@ -51,11 +44,6 @@ final class BusySpell {
   private volatile long startNs;
   private volatile long crowdedNs;
   private CompletableFuture<Unit> starting = Unit.done();
-
-  // These are of the reads in a spell, since it was last judged.
-  private final LongAdder reads = new LongAdder();
-  private final LongAdder readsNs = new LongAdder();
-  private long judgedNs;
 
   // A race only loses a count.
   private final int[] queries = new int[16];
@@ -77,7 +65,6 @@ final class BusySpell {
     this.newest = newest;
     mostDatoms = cacheBytes / CACHE_BYTES_PER_DATOM;
     countedFromNs = host.nowNs();
-    judgedNs = countedFromNs;
     crowdedNs = countedFromNs - CALM_NS;
     host.metrics()
         .gauge("peer_busy", "1 while it follows the feed to save calls", () -> isOn() ? 1 : 0);
@@ -119,31 +106,18 @@ final class BusySpell {
     queries[slot] = hash;
   }
 
-  /** Takes how long a read took. */
-  void countRead(long ns) {
-    if (isOn()) {
-      reads.increment();
-      readsNs.add(ns);
-    }
-  }
-
   /**
    * Ends a spell that has run its length, or is overloaded. The caller keeps {@link Direct} open
    * until then. For one thread.
    */
   void endIfDue() {
     long nowNs = host.nowNs();
-    if (nowNs - judgedNs < JUDGED_NS) {
-      return;
-    }
-    long tookNs = readsNs.sumThenReset();
-    if (tookNs > Math.max(LATE_NS * reads.sumThenReset(), CROWD * (nowNs - judgedNs))) {
+    if (isOn() && relays.queue.isCrowded()) {
       crowdedNs = nowNs;
       own = null;
     } else if (isOn() && nowNs - startNs > LENGTH_NS) {
       own = null;
     }
-    judgedNs = nowNs;
   }
 
   private synchronized void review() {
@@ -160,7 +134,7 @@ final class BusySpell {
 
   private boolean isCalm() {
     long nowNs = host.nowNs();
-    if (relays.isShedding() || relays.queue.isHeldUp()) {
+    if (relays.queue.isCrowded() || relays.queue.isHeldUp()) {
       crowdedNs = nowNs;
     }
     return nowNs - crowdedNs >= CALM_NS;

@@ -244,21 +244,24 @@ final class Call<Q, R> extends Exchange implements Supplier<@Nullable R> {
         || (!askedStorage && shareOfRelaysNs() - waitedNs < Watchdog.TICK_NS);
   }
 
-  /** A read of many fetches gives the relays their share only once. */
+  /** A read of many fetches gives the relays their share only once, unless the peer spent it. */
   private long shareOfRelaysNs() {
     long mostNs = LONGEST_LIMIT_NS / 5 * 3;
     if (deadline == null) {
       return mostNs;
     }
     long shareNs = Math.max(SOONEST_STORAGE_NS, deadline.limitNs() / 5 * 3);
-    long leastNs = Math.clamp(leftNs(startNs) / LEAST_PART, RelayLink.LATE_NS, mostNs);
+    long soonestNs = relays.queue.isStarved() ? SOONEST_STORAGE_NS : RelayLink.LATE_NS;
+    long leastNs = Math.clamp(leftNs(startNs) / LEAST_PART, soonestNs, mostNs);
     return Math.clamp(shareNs - (startNs - deadline.startNs()), leastNs, mostNs);
   }
 
   private void hedgeIfDue(RelayLink from, RelayLink used, long nowNs) {
     boolean wasLeft = from.state().compareTo(used.state()) > 0;
+    boolean isStarved = relays.queue.isStarved();
+    long limitNs = isStarved ? LONGEST_LIMIT_NS : Math.min(leftNs(startNs), LONGEST_LIMIT_NS);
     if ((hedge != null && !hedge.isCompletedExceptionally())
-        || !(wasLeft || waitedNs >= Math.min(leftNs(startNs), LONGEST_LIMIT_NS) / 5 * 2)) {
+        || !(wasLeft || waitedNs >= limitNs / 5 * 2)) {
       return;
     }
     RelayLink to = relays.choice.bestExcept(note(from));
@@ -276,7 +279,7 @@ final class Call<Q, R> extends Exchange implements Supplier<@Nullable R> {
       hedged = reply;
       relays.budget.refund();
       // A queue is for the balancer to judge, or peers would swing between full relays.
-      if (at == from && !wasLeft && !from.isBusy()) {
+      if (at == from && !wasLeft && !isStarved && !from.isBusy()) {
         relays.choice.outdone(from, to);
       }
       cut();

@@ -28,6 +28,8 @@ import org.slf4j.LoggerFactory;
 final class ReadQueue {
   private static final Logger LOG = LoggerFactory.getLogger(ReadQueue.class);
 
+  static final String REFUSAL = "this peer is asked for more reads than it can make: try again";
+
   /** A read that is older than this has most likely made a fetch already. */
   private static final long BEGUN_NS = Duration.ofMillis(1).toNanos();
 
@@ -71,13 +73,22 @@ final class ReadQueue {
   private final List<Lane> lanes = List.of(claims, lists, storage);
   private final Overload overload = new Overload();
   private final LongAdder refusals;
+
+  /** Whole reads, cached or not. Those that were refused are taken off. */
+  private final LongAdder reads = new LongAdder();
+
+  private final LongAdder uncalledNs = new LongAdder();
   private volatile boolean shedding;
+  private volatile boolean starved;
+  private long queuedNs;
+  private long lastAnswerNs;
   private long queued;
   private long reviewedNs;
 
   ReadQueue(Host host) {
     this.host = host;
     reviewedNs = host.nowNs();
+    queuedNs = lastAnswerNs = reviewedNs - FAIR_TRY_NS;
     refusals = host.metrics().counter("peer_reads_shed", "Reads refused at once as overload");
     host.metrics().gauge("peer_reads_queued", "Reads that wait for a turn to fetch", this::waiting);
     host.metrics()
@@ -99,20 +110,55 @@ final class ReadQueue {
     return shedding;
   }
 
+  /** Tells whether the relays answer, and yet the peer's own reads or threads queue. */
+  boolean isStarved() {
+    return starved;
+  }
+
+  synchronized boolean isCrowded() {
+    return shedding || overload.isCrowded();
+  }
+
+  /** Takes how long a whole read took, and whether reads are being made without calls. */
+  void countRead(long ns, boolean makesNoCalls) {
+    reads.increment();
+    if (makesNoCalls) {
+      uncalledNs.add(ns);
+    }
+  }
+
+  /** Judges a new read of a claim that needs a call, before any work is done for it. */
+  synchronized boolean refusesClaim() {
+    if (claims.throttle.admits(claims.underWay())) {
+      return false;
+    }
+    overload.asked(true, underWay() + 1);
+    claims.throttle.judged(host.random().nextDouble());
+    refusals.increment();
+    return true;
+  }
+
   /** Is the watchdog's work at each tick. */
   synchronized void review(boolean isRelayFilling, boolean isShortOfCores) {
-    long lengthNs = host.nowNs() - reviewedNs;
+    long nowNs = host.nowNs();
+    queuedNs = isShortOfCores || isHeldUp() ? nowNs : queuedNs;
+    starved = nowNs - queuedNs < FAIR_TRY_NS && nowNs - lastAnswerNs < FAIR_TRY_NS;
+    long lengthNs = nowNs - reviewedNs;
     if (lengthNs < PERIOD_NS) {
       return;
     }
     reviewedNs += lengthNs;
-    boolean starts = overload.endPeriod(lengthNs, underWay(), shedding, isRelayFilling);
+    int answered = (int) reads.sumThenReset();
+    long tookNs = uncalledNs.sumThenReset();
+    if (tookNs > 0) {
+      overload.judgeByReads(answered, tookNs, lengthNs);
+    }
+    Overload.Verdict verdict =
+        overload.endPeriod(
+            lengthNs, answered, underWay(), shedding, isRelayFilling, isShortOfCores);
     boolean limited = false;
     for (Lane lane : lanes) {
-      if (isShortOfCores && overload.asksMore()) {
-        lane.throttle.doubtPace();
-      }
-      lane.throttle.endPeriod(lengthNs, lane.underWay(), shedding, starts);
+      lane.throttle.endPeriod(lengthNs, lane.underWay(), shedding, verdict);
       limited |= lane.throttle.isShedding();
     }
     if (limited != shedding) {
@@ -204,11 +250,12 @@ final class ReadQueue {
     private long queue(long beganNs, boolean isNew, long nowNs) {
       CompletableFuture<Unit> wait;
       synchronized (ReadQueue.this) {
-        if ((isNew && !lane.throttle.admits(lane.underWay(), host.random().nextDouble()))
-            || (lane.isJammed && lane.held == lane.turns)) {
+        boolean isAdmitted = !isNew || lane.throttle.admits(lane.underWay());
+        lane.throttle.judged(host.random().nextDouble());
+        if (!isAdmitted || (lane.isJammed && lane.held == lane.turns)) {
           refusals.increment();
-          throw VarveException.shed(
-              "this peer is asked for more reads than it can make: try again");
+          reads.decrement();
+          throw VarveException.shed(REFUSAL);
         } else if (lane.held < lane.turns) {
           hold(nowNs);
           return nowNs;
@@ -249,6 +296,7 @@ final class ReadQueue {
         lane.held--;
         if (isAnswered) {
           lane.answeredNs = nowNs;
+          lastAnswerNs = lane == storage ? lastAnswerNs : nowNs;
           lane.throttle.answered(nowNs - sinceNs);
           overload.answered(nowNs - askedNs - 2 * lane.throttle.aloneNs());
         }

@@ -22,6 +22,7 @@ import dev.varve.model.Index;
 import dev.varve.model.Position;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
+import dev.varve.model.VarveException;
 import dev.varve.peer.relayed.Fetcher.Fetched;
 import dev.varve.peer.relayed.PeerCache.Held;
 import dev.varve.runtime.Host;
@@ -115,7 +116,25 @@ public final class RelayedDb implements Backend {
 
   /** Takes how long one of the application's reads took. */
   public void countRead(long ns) {
-    busy.countRead(ns);
+    relays.queue.countRead(ns, busy.isOn());
+  }
+
+  /** Tells whether some reads that need a call are being refused. */
+  public boolean isShedding() {
+    return relays.isShedding();
+  }
+
+  /**
+   * Returns the refusal of a pull that is about to {@link #start}, or null if it is let in or needs
+   * no call.
+   */
+  public @Nullable VarveException refusal(Key given, boolean byHolder, long t, long micros) {
+    long e = byHolder ? holders.get(given.hash()) : Ids.NONE;
+    boolean calls =
+        micros != Position.NEVER || held(e == Ids.NONE ? given : Key.holding(e), t).coversT() < t;
+    return calls && relays.usesRelay() && relays.queue.refusesClaim()
+        ? VarveException.shed(ReadQueue.REFUSAL)
+        : null;
   }
 
   /** Sets the most heap that the cache may take. For one thread. */
