@@ -18,7 +18,7 @@ class CompiledUnitsTest {
   @CsvSource({
     "peer/PeerDatabase, pullInTime",
     "peer/relayed/RelayedDb, start",
-    "peer/relayed/HistoryStore, put",
+    "peer/relayed/PeerCache, join",
     "db/pull/Walker, row",
     "db/pull/Walker, nested"
   })

@@ -3,8 +3,6 @@ package dev.varve.peer.relayed;
 import dev.varve.peer.relayed.PeerCache.Held;
 import dev.varve.runtime.HeapBudget;
 import java.lang.invoke.VarHandle;
-import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Any thread may read an entry meanwhile, as under a sequence lock. It takes the {@link
  * #version}, reads what it wants, and believes that only if the entry {@link #stillHas} the
- * version. No version is used twice.
+ * version. No version is used twice. Fences keep that order, since atomic arrays take long to
+ * compile.
  */
 final class Entries {
   /** No entry. The first is never used. */
@@ -40,16 +39,16 @@ final class Entries {
   /** For the bucket, the object's reference and the places in the store's queues. */
   private static final int OTHER_BYTES = 24;
 
-  private final AtomicLongArray fields;
-  private final AtomicIntegerArray buckets;
+  private final long[] fields;
+  private final int[] buckets;
   private final @Nullable Held[] objects;
   private final long heapBytes;
   private int firstFree = NONE;
 
   /** Takes a power of two, which is one more than the entries. */
   Entries(int capacity) {
-    fields = new AtomicLongArray(capacity * FIELDS);
-    buckets = new AtomicIntegerArray(capacity);
+    fields = new long[capacity * FIELDS];
+    buckets = new int[capacity];
     objects = new Held[capacity];
     heapBytes = heapBytes(capacity);
     for (int id = capacity - 1; id > NONE; id--) {
@@ -77,7 +76,7 @@ final class Entries {
 
   /** Returns the entry of a hash. Beside a change to its bucket, that may be none or another. */
   int find(long hash) {
-    int id = buckets.get(bucketOf(hash));
+    int id = buckets[bucketOf(hash)];
     for (int left = capacity(); id != NONE && get(id, HASH) != hash; left--) {
       id = left > 0 ? (int) get(id, NEXT) : NONE;
     }
@@ -94,8 +93,8 @@ final class Entries {
     set(id, HASH, hash);
     set(id, COUNTS_FROM, countsFromBytes);
     set(id, USES, 0);
-    set(id, NEXT, buckets.get(bucketOf(hash)));
-    buckets.set(bucketOf(hash), id);
+    set(id, NEXT, buckets[bucketOf(hash)]);
+    buckets[bucketOf(hash)] = id;
     return id;
   }
 
@@ -111,9 +110,9 @@ final class Entries {
   /** Frees a closed entry. */
   void remove(int id) {
     int bucket = bucketOf(hash(id));
-    int before = buckets.get(bucket);
+    int before = buckets[bucket];
     if (before == id) {
-      buckets.set(bucket, (int) get(id, NEXT));
+      buckets[bucket] = (int) get(id, NEXT);
     } else {
       while (get(before, NEXT) != id) {
         before = (int) get(before, NEXT);
@@ -136,6 +135,7 @@ final class Entries {
     set(id, COVERS, coversT);
     set(id, PLACE, place);
     objects[id] = object;
+    VarHandle.releaseFence();
     set(id, VERSION, version);
   }
 
@@ -153,7 +153,9 @@ final class Entries {
   }
 
   long version(int id) {
-    return get(id, VERSION);
+    long version = get(id, VERSION);
+    VarHandle.acquireFence();
+    return version;
   }
 
   boolean stillHas(int id, long version) {
@@ -205,10 +207,10 @@ final class Entries {
   }
 
   private long get(int id, int field) {
-    return fields.getAcquire(id * FIELDS + field);
+    return fields[id * FIELDS + field];
   }
 
   private void set(int id, int field, long value) {
-    fields.setRelease(id * FIELDS + field, value);
+    fields[id * FIELDS + field] = value;
   }
 }

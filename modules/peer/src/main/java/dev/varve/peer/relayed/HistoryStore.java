@@ -8,9 +8,9 @@ import dev.varve.model.ByteReader;
 import dev.varve.model.ByteWriter;
 import dev.varve.peer.relayed.PeerCache.Held;
 import dev.varve.runtime.HeapBudget;
+import dev.varve.runtime.Outlined;
 import java.lang.ref.WeakReference;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -58,8 +58,8 @@ final class HistoryStore {
   private final Pages pages;
   private final ByteWriter packed = new ByteWriter();
 
-  /** Each key has a pair of slots, with the later copy first. */
-  private final AtomicReferenceArray<@Nullable Copy> copies;
+  /** Each key has a pair of slots, with the later copy first. A race only loses a copy. */
+  private final @Nullable Copy[] copies;
 
   private volatile Entries entries = new Entries(LEAST_ENTRIES);
   private volatile long takenBytes;
@@ -75,8 +75,7 @@ final class HistoryStore {
     pages = new Pages(maxBytes);
     // Some collectors leave weak references until the heap is short, so even these are bounded.
     copies =
-        new AtomicReferenceArray<>(
-            Integer.highestOneBit(Math.clamp(maxBytes / Hold.LARGE_BYTES, 2, MOST_COPIES)));
+        new Copy[Integer.highestOneBit(Math.clamp(maxBytes / Hold.LARGE_BYTES, 2, MOST_COPIES))];
   }
 
   @Nullable Held get(Key key) {
@@ -123,78 +122,96 @@ final class HistoryStore {
       return null;
     }
     if (held == null) {
-      ByteReader in = new ByteReader(Objects.requireNonNull(bytes));
-      held = new Held(Key.read(in), History.readInPlace(in), coversT);
+      held = Outlined.call(() -> unpack(Objects.requireNonNull(bytes), coversT));
       keepCopy(held, version);
     }
     return held.coversT() == coversT ? held : new Held(held.key(), held.history(), coversT);
   }
 
+  private static Held unpack(byte[] bytes, long coversT) {
+    ByteReader in = new ByteReader(bytes);
+    return new Held(Key.read(in), History.readInPlace(in), coversT);
+  }
+
   private @Nullable Held copyOf(long hash, long version) {
-    Copy copy = copies.get(slotOf(hash));
-    copy = copy != null && copy.version == version ? copy : copies.get(slotOf(hash) + 1);
+    Copy copy = copies[slotOf(hash)];
+    copy = copy != null && copy.version == version ? copy : copies[slotOf(hash) + 1];
     return copy != null && copy.version == version ? copy.get() : null;
   }
 
   private void keepCopy(Held held, long version) {
     int slot = slotOf(held.key().hash());
-    copies.setRelease(slot + 1, copies.get(slot));
-    copies.setRelease(slot, new Copy(held, version));
+    copies[slot + 1] = copies[slot];
+    copies[slot] = new Copy(held, version);
   }
 
   private int slotOf(long hash) {
-    return (int) (hash >>> Integer.SIZE) & (copies.length() - 2);
+    return (int) (hash >>> Integer.SIZE) & (copies.length - 2);
   }
 
   /**
-   * Keeps a history, unless as long a one of its key is held. Keep this method whole: see {@link
-   * dev.varve.peer.relayed}.
+   * Keeps a history, unless as long a one of its key is held. Its stages are {@link Outlined},
+   * since a cache that fills takes one new branch after another, and each has its unit compiled
+   * again.
    *
    * @param trusted whether a newcomer skips probation
    */
-  @SuppressWarnings("NonAtomicVolatileUpdate") // Only under the lock.
   synchronized void put(Held held, boolean trusted) {
-    Key key = held.key();
     History history = held.history();
-    int id = entries.find(key.hash());
-    boolean isHeld = id != Entries.NONE && isOf(id, key);
+    int id = entries.find(held.key().hash());
+    boolean isHeld = id != Entries.NONE && isOf(id, held.key());
     long heldT = entries.coversT(id);
     if (isHeld && (held.coversT() <= heldT || (history.lastT() <= heldT && !history.isGiant()))) {
       entries.extend(id, Math.max(heldT, held.coversT()));
       entries.countUse(id, takenBytes);
-      return;
+    } else {
+      Outlined.run(() -> admit(held, trusted || isHeld));
     }
-    boolean isObject =
-        history.heapBytes() + key.valueHeapBytes() >= Hold.LARGE_BYTES || !hasSlabs();
-    packed.truncate(0);
-    if (!isObject) {
-      key.write(packed);
-      history.write(packed);
-    }
-    long asObject = isObject ? sizeOf(held) : 0;
+  }
+
+  private void admit(Held held, boolean trusted) {
+    long asObject = Outlined.call(() -> pack(held)) ? 0 : sizeOf(held);
     long bytes = asObject + Pages.sizeOf(packed.size());
-    boolean isProven =
-        trusted || isHeld || bytes() + bytes <= capacity() - capacity() / PROBATION_SHARE;
-    if (id == Entries.NONE && entries.isFull()) {
-      grow();
+    boolean isProven = trusted || bytes() + bytes <= capacity() - capacity() / PROBATION_SHARE;
+    if (entries.isFull()) {
+      Outlined.run(this::grow);
     }
-    if (!makeRoom(asObject, packed.size(), isProven ? 0 : bytes)) {
-      return;
+    if (Outlined.call(() -> makeRoom(asObject, packed.size(), isProven ? 0 : bytes))) {
+      Outlined.run(() -> enter(held, asObject, isProven));
     }
-    id = entries.find(key.hash());
+  }
+
+  /**
+   * Leaves its record in {@link #packed}, and tells whether it has one. If not, it stays an object.
+   */
+  private boolean pack(Held held) {
+    packed.truncate(0);
+    if (held.history().heapBytes() + held.key().valueHeapBytes() < Hold.LARGE_BYTES && hasSlabs()) {
+      held.key().write(packed);
+      held.history().write(packed);
+    }
+    return packed.size() > 0;
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only under the lock.
+  private void enter(Held held, long asObject, boolean isProven) {
+    long bytes = asObject + Pages.sizeOf(packed.size());
+    int id = entries.find(held.key().hash());
     if (id == Entries.NONE) {
       takenBytes += bytes;
-      id = entries.add(key.hash(), isProven ? 0 : takenBytes + maxBytes / UNCOUNTED_SHARE);
+      id = entries.add(held.key().hash(), isProven ? 0 : takenBytes + maxBytes / UNCOUNTED_SHARE);
       (isProven ? main : probation).addLast(id);
     } else {
       empty(id);
     }
-    long place = isObject ? 0 : place(pages.write(packed.buffer(), packed.size()), packed.size());
-    entries.name(id, key.id());
-    entries.open(id, ++lastVersion, held.coversT(), place, isObject ? held : null);
-    objectBytes += asObject;
+    entries.name(id, held.key().id());
     probationBytes += entries.isOnProbation(id) ? bytes : 0;
-    if (!isObject) {
+    objectBytes += asObject;
+    if (asObject > 0) {
+      entries.open(id, ++lastVersion, held.coversT(), 0, held);
+    } else {
+      long place = place(pages.write(packed.buffer(), packed.size()), packed.size());
+      entries.open(id, ++lastVersion, held.coversT(), place, null);
       keepCopy(held, lastVersion);
     }
   }

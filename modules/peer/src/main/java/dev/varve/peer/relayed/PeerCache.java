@@ -68,7 +68,8 @@ final class PeerCache {
   }
 
   /**
-   * Joins what a relay sent to what is held, and caches it.
+   * Joins what a relay sent to what is held, and caches it. Keep this method whole: see {@link
+   * dev.varve.peer.relayed}.
    *
    * @param asked what the request said was held, or null for a key that was sent unasked
    * @return null if it was sent unasked, and does not follow on what is cached
