@@ -354,6 +354,10 @@ public final class Layer {
 
     /** Moves this and the older layers past an attribute, and returns the next that any has. */
     int nextInAll(int passed) {
+      if (older == null && a == passed) {
+        next();
+        return a;
+      }
       int lowest = END;
       for (Groups groups = this; groups != null; groups = groups.older) {
         if (groups.a == passed) {
@@ -387,7 +391,10 @@ public final class Layer {
         if (order == 0) {
           values.remove(--place);
         }
-        if ((stamp & 1) != 0) {
+        if ((stamp & 1) != 0 && place == values.size()) {
+          // Adding at a place calls the collector, even with nothing to move.
+          values.add(value);
+        } else if ((stamp & 1) != 0) {
           values.add(place, value);
         }
       }

@@ -81,6 +81,11 @@ final class PullPlan {
     final boolean reverse;
     final @Nullable PullPlan nested;
 
+    final Keyword key;
+
+    /** Whether it gives just what it reads forwards, with no default, transform or recursion. */
+    final boolean isBare;
+
     /** Where it stands in its plan. */
     final int place;
 
@@ -101,6 +106,8 @@ final class PullPlan {
       this.nested = nested;
       this.place = place;
       this.a = attribute == null || reverse ? Holdings.END : attribute.id();
+      this.key = options.key();
+      this.isBare = a != Holdings.END && recursion == 0 && options.keepsValue();
     }
   }
 

@@ -229,14 +229,17 @@ final class Walker {
     }
 
     for (Step step : plan.steps) {
-      Object value =
-          trail.skips(step)
-              ? null
-              : step.a == Holdings.END
-                  ? unstored(step, trail, history)
-                  : completed(stack[base + step.place], step.options);
-      if (value != null && !(plan.keysMayRepeat && replace(first, step.options.key(), value))) {
-        push(step.options.key(), value);
+      Object value = stack[base + step.place];
+      if (!step.isBare) {
+        value =
+            trail.skips(step)
+                ? null
+                : step.a == Holdings.END
+                    ? unstored(step, trail, history)
+                    : completed(value, step.options);
+      }
+      if (value != null && !(plan.keysMayRepeat && replace(first, step.key, value))) {
+        push(step.key, value);
       }
     }
     Object[] pairs = new Object[top - first];
