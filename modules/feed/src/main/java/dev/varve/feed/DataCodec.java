@@ -25,6 +25,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -45,12 +46,13 @@ public final class DataCodec {
   /** This and the higher tags stand for the keywords and shapes that have come before. */
   private static final int FIRST_REPEAT = 8;
 
-  private final IdentityHashMap<Object, Integer> written = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, Integer> written;
   private final List<Object> read = new ArrayList<>();
   private final boolean isAnswer;
 
   private DataCodec(boolean isAnswer) {
     this.isAnswer = isAnswer;
+    this.written = isAnswer ? new IdentityHashMap<>() : new IdentityHashMap<>(0);
   }
 
   /** Throws an invalid error for an argument that is not plain data, such as a database. */
@@ -139,12 +141,10 @@ public final class DataCodec {
   }
 
   private @Nullable Object[] readAll(ByteReader in, int depth) {
-    if (depth > ValueCodec.MAX_DEPTH + 1) {
-      throw VarveException.corrupt("data is nested too deeply");
-    }
+    int below = deeper(depth);
     @Nullable Object[] items = new Object[in.readLength()];
     for (int i = 0; i < items.length; i++) {
-      items[i] = read(in, depth + 1);
+      items[i] = read(in, below);
     }
     return items;
   }
@@ -157,9 +157,8 @@ public final class DataCodec {
           Collections.<@Nullable Object>unmodifiableList(Arrays.asList(readAll(in, depth)));
       case SET -> new ValueSet(Arrays.asList(readAll(in, depth)));
       case MAP -> map(readAll(in, depth), readAll(in, depth));
-      case ENTITY -> new Row((RowShape) read(in, depth), readAll(in, depth, Object[].class));
-      case KEYED_ROW ->
-          new KeyedRow(List.of(readAll(in, depth, Object[].class)), readAll(in, depth));
+      case ENTITY -> new Row((RowShape) read(in, depth), present(readAll(in, depth)));
+      case KEYED_ROW -> new KeyedRow(List.of(present(readAll(in, depth))), readAll(in, depth));
       case KEYWORD -> kept(ValueCodec.read(in));
       case SHAPE ->
           kept(new RowShape(keywords(in, depth), keywords(in, depth), in.readByte() != 0));
@@ -173,12 +172,23 @@ public final class DataCodec {
   }
 
   private List<Keyword> keywords(ByteReader in, int depth) {
-    return List.of(readAll(in, depth, Keyword[].class));
+    Keyword[] keywords = new Keyword[in.readLength()];
+    for (int i = 0; i < keywords.length; i++) {
+      keywords[i] = (Keyword) Objects.requireNonNull(read(in, deeper(depth)));
+    }
+    return List.of(keywords);
   }
 
-  private <T> T[] readAll(ByteReader in, int depth, Class<T[]> type) {
-    @Nullable Object[] items = readAll(in, depth);
-    return Arrays.copyOf(items, items.length, type);
+  @SuppressWarnings("NullAway") // No key or pulled value is null.
+  private static Object[] present(@Nullable Object[] items) {
+    return items;
+  }
+
+  private static int deeper(int depth) {
+    if (depth > ValueCodec.MAX_DEPTH + 1) {
+      throw VarveException.corrupt("data is nested too deeply");
+    }
+    return depth + 1;
   }
 
   private static Map<@Nullable Object, @Nullable Object> map(

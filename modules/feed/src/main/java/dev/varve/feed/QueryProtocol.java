@@ -10,7 +10,6 @@ import dev.varve.model.codec.Codec;
 import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +72,8 @@ public final class QueryProtocol {
       List<String> plan,
       byte[] items) {}
 
-  public record AskHistory(At at, HistoryQuery query) {}
+  /** The names are the query's entity and attribute, from {@link DataCodec}. */
+  public record AskHistory(At at, HistoryQuery query, byte[] names) {}
 
   /**
    * A page of a history as of t. It can be read once.
@@ -179,7 +179,7 @@ public final class QueryProtocol {
   private static void writeAskHistory(ByteWriter out, AskHistory ask) {
     HistoryQuery query = ask.query;
     writeAt(out, ask.at);
-    out.writeBytes(DataCodec.arguments(Arrays.asList(query.entity(), query.attribute())));
+    out.writeBytes(ask.names);
     writeFlag(out, query.components());
     writeStart(out, query.start());
     out.writeSigned(query.limit());
@@ -187,7 +187,8 @@ public final class QueryProtocol {
 
   private static AskHistory readAskHistory(ByteReader in) {
     At at = readAt(in);
-    List<@Nullable Object> names = DataCodec.decode(in.readBytes());
+    byte[] encoded = in.readBytes();
+    List<@Nullable Object> names = DataCodec.decode(encoded);
     Object entity = names.size() == 2 ? names.getFirst() : null;
     if (entity == null) {
       throw VarveException.corrupt("a history names no entity");
@@ -195,7 +196,8 @@ public final class QueryProtocol {
     return new AskHistory(
         at,
         new HistoryQuery(
-            entity, names.getLast(), readFlag(in), readStart(in), (int) in.readSigned()));
+            entity, names.getLast(), readFlag(in), readStart(in), (int) in.readSigned()),
+        encoded);
   }
 
   private static void writeHistory(ByteWriter out, HistoryRows page) {
@@ -237,7 +239,9 @@ public final class QueryProtocol {
 
   private static List<String> readTexts(ByteReader in) {
     String[] texts = new String[in.readLength()];
-    Arrays.setAll(texts, i -> in.readString());
+    for (int i = 0; i < texts.length; i++) {
+      texts[i] = in.readString();
+    }
     return List.of(texts);
   }
 

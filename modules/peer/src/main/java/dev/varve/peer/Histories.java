@@ -106,11 +106,16 @@ final class Histories {
 
   private static HistoryRequest.@Nullable Page fromRelay(PeerDatabase basis, HistoryQuery query) {
     RelayedQueries relays = basis.relays();
-    HistoryRows found =
+    byte[] names =
         relays == null
-                || Queries.encoded("", Arrays.asList(query.entity(), query.attribute())) == null
             ? null
-            : relays.history(new QueryProtocol.AskHistory(basis.forRelay(), query)).orElse(null);
+            : Queries.encoded("", Arrays.asList(query.entity(), query.attribute()));
+    HistoryRows found =
+        relays == null || names == null
+            ? null
+            : relays
+                .history(new QueryProtocol.AskHistory(basis.forRelay(), query, names))
+                .orElse(null);
     if (found == null) {
       return null;
     }

@@ -22,7 +22,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
@@ -54,57 +54,96 @@ final class Queries {
     Cursor cursor = query.cursor() == null ? null : Cursor.parse(query.cursor(), PLACE, "a query");
     long skip = cursor == null ? 0 : Long.parseLong(cursor.place().group(1));
     PeerDatabase main = cursor == null ? asked : asked.at(cursor);
-    Supplier<List<@Nullable Object>> arguments = () -> arguments(datalog(), asked, cursor, query);
     String given = cursor == null || skip == 0 ? "" : cursor.place().group(2);
     if (skip > 0 && (isFiltered(main, query) || !given.isEmpty())) {
       // Going to a later basis takes rights afresh, and the check must share them with the page.
-      List<@Nullable Object> judged = arguments.get();
+      List<@Nullable Object> judged = arguments(datalog(), asked, cursor, query);
       requireSamePlace(query, skip, given, judged);
       return here(main, query, skip, given, judged);
     }
-    QueryResult relayed = inRelay(main, query, skip, arguments);
-    return relayed != null ? relayed : here(main, query, skip, given, arguments.get());
+    RelayedQueries relays = main.relays();
+    byte[] args =
+        relays != null && !main.isView() && query.query() instanceof String text
+            ? encoded(text, query.args())
+            : null;
+    QueryResult relayed =
+        relays == null || args == null
+            ? null
+            : new Offer(relays, asked, cursor, main, query, skip, args).make();
+    return relayed != null
+        ? relayed
+        : here(main, query, skip, given, arguments(datalog(), asked, cursor, query));
   }
 
-  private @Nullable QueryResult inRelay(
-      PeerDatabase main, Query query, long skip, Supplier<List<@Nullable Object>> arguments) {
-    RelayedQueries relays = main.relays();
-    if (relays == null || main.isView() || !(query.query() instanceof String text)) {
-      return null;
+  /** A query that a relay may run. */
+  private final class Offer implements RelayedResult.Details {
+    private final RelayedQueries relays;
+    private final PeerDatabase asked;
+    private final @Nullable Cursor cursor;
+    private final PeerDatabase main;
+    private final Query query;
+    private final long skip;
+    private final byte[] args;
+
+    Offer(
+        RelayedQueries relays,
+        PeerDatabase asked,
+        @Nullable Cursor cursor,
+        PeerDatabase main,
+        Query query,
+        long skip,
+        byte[] args) {
+      this.relays = relays;
+      this.asked = asked;
+      this.cursor = cursor;
+      this.main = main;
+      this.query = query;
+      this.skip = skip;
+      this.args = args;
     }
-    byte[] args = encoded(text, query.args());
-    if (args == null) {
-      return null;
+
+    /** Returns null if it is declined. */
+    @Nullable QueryResult make() {
+      QueryProtocol.Answered answer = ask(false).orElse(null);
+      if (answer == null) {
+        return null;
+      }
+      main.foundAt(answer.t());
+      List<@Nullable Object> items = DataCodec.decode(answer.items());
+      return new RelayedResult(
+          answer, items, answer.hasMore() ? cursor(main, skip + items.size(), "") : null, this);
     }
-    Function<Boolean, Optional<QueryProtocol.Answered>> ask =
-        explain ->
-            relays.query(
-                new QueryProtocol.Ask(
-                    main.forRelay(),
-                    QueryProtocol.LIBRARIES,
-                    text,
-                    args,
-                    skip,
-                    query.limit(),
-                    query.maxBytes(),
-                    explain));
-    QueryProtocol.Answered answer = ask.apply(false).orElse(null);
-    if (answer == null) {
-      return null;
+
+    private Optional<QueryProtocol.Answered> ask(boolean explain) {
+      return relays.query(
+          new QueryProtocol.Ask(
+              main.forRelay(),
+              QueryProtocol.LIBRARIES,
+              (String) query.query(),
+              args,
+              skip,
+              query.limit(),
+              query.maxBytes(),
+              explain));
     }
-    main.foundAt(answer.t());
-    List<@Nullable Object> items = DataCodec.decode(answer.items());
-    Supplier<List<String>> plan =
-        () ->
-            ask.apply(true)
-                .map(QueryProtocol.Answered::plan)
-                .orElseGet(() -> here(main, query, skip, "", arguments.get()).plan());
-    return new RelayedResult(
-        answer,
-        items,
-        answer.hasMore() ? cursor(main, skip + items.size(), "") : null,
-        () -> new TimeLimit(host, query.timeout()).read(plan),
-        () -> datalog().entityColumns(text, arguments.get(), limits(query, skip)));
+
+    @Override
+    public List<String> plan() {
+      return new TimeLimit(host, query.timeout())
+          .read(() ->
+              ask(true)
+                  .map(QueryProtocol.Answered::plan)
+                  .orElseGet(() -> here(main, query, skip, "", forEngine()).plan()));
+    }
+
+    @Override
+    public BiPredicate<Integer, List<Integer>> entityColumns() {
+      return datalog().entityColumns(query.query(), forEngine(), limits(query, skip));
+    }
+
+    private List<@Nullable Object> forEngine() {
+      return arguments(datalog(), asked, cursor, query);
+    }
   }
 
   /**

@@ -7,29 +7,29 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An answer that a relay found. What few callers want of it is worked out when they ask. */
 final class RelayedResult implements QueryResult {
+  /** What it takes another call, or the engine, to tell. */
+  interface Details {
+    List<String> plan();
+
+    BiPredicate<Integer, List<Integer>> entityColumns();
+  }
+
   private final Answered answer;
   private final List<@Nullable Object> items;
   private final @Nullable String next;
-  private final Supplier<List<String>> plan;
-  private final Supplier<BiPredicate<Integer, List<Integer>>> typing;
+  private final Details details;
   private volatile @Nullable BiPredicate<Integer, List<Integer>> entityColumns;
 
   RelayedResult(
-      Answered answer,
-      List<@Nullable Object> items,
-      @Nullable String next,
-      Supplier<List<String>> plan,
-      Supplier<BiPredicate<Integer, List<Integer>>> typing) {
+      Answered answer, List<@Nullable Object> items, @Nullable String next, Details details) {
     this.answer = answer;
     this.items = Collections.<@Nullable Object>unmodifiableList(items);
     this.next = next;
-    this.plan = plan;
-    this.typing = typing;
+    this.details = details;
   }
 
   @Override
@@ -55,7 +55,7 @@ final class RelayedResult implements QueryResult {
   @Override
   public boolean holdsEntities(int column, List<Integer> indexes) {
     BiPredicate<Integer, List<Integer>> known =
-        Objects.requireNonNullElseGet(entityColumns, typing);
+        Objects.requireNonNullElseGet(entityColumns, details::entityColumns);
     entityColumns = known;
     return known.test(column, indexes);
   }
@@ -72,7 +72,7 @@ final class RelayedResult implements QueryResult {
 
   @Override
   public List<String> plan() {
-    return plan.get();
+    return details.plan();
   }
 
   @Override
