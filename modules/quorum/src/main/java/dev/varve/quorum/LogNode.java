@@ -111,6 +111,7 @@ public final class LogNode implements AutoCloseable {
     LogNode node = new LogNode(host, cluster, config, origin);
     node.serve();
     node.exportGauges();
+    node.diskLoop.execute(host::favorThisThread);
     node.diskLoop.execute(node::load);
     node.loop.every(config.tick(), node::tick);
     return node;

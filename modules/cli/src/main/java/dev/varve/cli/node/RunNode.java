@@ -333,8 +333,8 @@ public class RunNode implements Callable<Integer> {
     Revocations revoked = Revocations.awaitingCluster(file);
     Host host =
         keep(
-            SystemHost.start(self, cluster, listen, disk, credentials, revoked, era)
-                .favoringBy(TimeSlice::shorten));
+            SystemHost.start(
+                self, cluster, listen, disk, credentials, revoked, era, TimeSlice::shorten));
     host.metrics()
         .gauge(
             "keeper_list_format",

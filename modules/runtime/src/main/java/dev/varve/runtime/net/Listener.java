@@ -35,13 +35,15 @@ final class Listener implements AutoCloseable {
   private final EventLoopGroup loops;
   private final @Nullable EventLoopGroup briefLoops;
 
+  /** Takes what each thread of the common loops does first. */
   Listener(
       TransportHost host,
       Address address,
       Greeting greeting,
       Credentials credentials,
       Revocations revoked,
-      Dispatcher dispatcher) {
+      Dispatcher dispatcher,
+      Runnable first) {
     SslContext tls =
         tls(
             SslContextBuilder.forServer(credentials.key(), credentials.certificate())
@@ -50,7 +52,7 @@ final class Listener implements AutoCloseable {
     boolean isRelay = credentials.holder().role() == Role.RELAY;
     // A relay's loops leave a core to the collector, the compiler and the feed.
     int threads = isRelay ? Math.max(1, host.cores() / 2) : Math.clamp(host.cores() / 2, 2, 4);
-    loops = new NetworkLoops(threads, host.name() + "-network", () -> {});
+    loops = new NetworkLoops(threads, host.name() + "-network", first);
     briefLoops =
         switch (credentials.holder().role()) {
           case RELAY -> briefLoops(host, Math.max(1, host.cores() - 1 - threads), "-claims");

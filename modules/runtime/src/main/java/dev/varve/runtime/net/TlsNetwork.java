@@ -10,6 +10,7 @@ import dev.varve.runtime.Era;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Line;
 import dev.varve.runtime.Revocations;
+import dev.varve.runtime.Role;
 import dev.varve.runtime.Rpc;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -25,6 +26,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
@@ -92,12 +94,21 @@ public final class TlsNetwork implements Transport {
         AccessVersion.TELL.callers().contains(credentials.holder().role())
             ? AccessVersion.of(host)::heard
             : () -> 0;
-    this.receivers = Executors.newCachedThreadPool(host.threads("network"));
-    this.refuser = Executors.newSingleThreadExecutor(host.threads("network"));
+    // A commit wakes a writer's network threads twice. See journal/commit-wake-ups.md.
+    Runnable first =
+        credentials.holder().role() == Role.TRANSACTOR ? host::favorThisThread : () -> {};
+    ThreadFactory threads = host.threads("network");
+    this.receivers =
+        Executors.newCachedThreadPool(task ->
+            threads.newThread(() -> {
+              first.run();
+              task.run();
+            }));
+    this.refuser = Executors.newSingleThreadExecutor(threads);
     this.listener =
         listen == null
             ? null
-            : new Listener(host, listen, greeting, credentials, revoked, dispatcher);
+            : new Listener(host, listen, greeting, credentials, revoked, dispatcher, first);
   }
 
   @Override

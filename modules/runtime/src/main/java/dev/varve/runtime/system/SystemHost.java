@@ -161,6 +161,19 @@ public final class SystemHost implements TransportHost {
       Credentials credentials,
       Revocations revoked,
       Era era) {
+    return start(name, cluster, listen, dataDir, credentials, revoked, era, () -> {});
+  }
+
+  /** Takes the way to {@link #favorThisThread favor a thread}, which Java 21 has no call for. */
+  public static SystemHost start(
+      String name,
+      Cluster cluster,
+      @Nullable Address listen,
+      @Nullable DataDirectory dataDir,
+      Credentials credentials,
+      Revocations revoked,
+      Era era,
+      Runnable favor) {
     if (revoked.contains(credentials.certificate().getSerialNumber())) {
       if (dataDir != null) {
         dataDir.close();
@@ -184,7 +197,7 @@ public final class SystemHost implements TransportHost {
             judge == null ? believing : judge,
             host ->
                 new TlsNetwork(
-                    host,
+                    host.favoringBy(favor),
                     new Greeting(cluster.database(), era, Acquaintances.of(host)),
                     listen,
                     credentials,
@@ -284,7 +297,9 @@ public final class SystemHost implements TransportHost {
 
   @Override
   public Loop newStrand(String loopName) {
-    return new Strand(newLoop(loopName), () -> !closed);
+    Loop own = newLoop(loopName);
+    own.execute(this::favorThisThread);
+    return new Strand(own, () -> !closed);
   }
 
   @Override
@@ -307,8 +322,7 @@ public final class SystemHost implements TransportHost {
     IN_APPLICATION.run(Unit.UNIT, code);
   }
 
-  /** Says how to {@link #favorThisThread favor a thread}, which Java 21 has no call for. */
-  public SystemHost favoringBy(Runnable way) {
+  private SystemHost favoringBy(Runnable way) {
     favor = way;
     return this;
   }
