@@ -41,6 +41,15 @@ final class TlsChannel implements AutoCloseable {
   private static final byte[] NO_BODY = new byte[0];
   private static final long STALLED_NS = Duration.ofSeconds(2).toNanos();
 
+  /**
+   * A caller that awaits a handshake has nothing to send, so only a probe finds that the other end
+   * has lost the connection. The system answers probes for a node that is merely slow.
+   */
+  private static final int OPENING_PROBE_S = 1;
+
+  /** Firewalls silently drop a connection that is idle for a few minutes. */
+  private static final int IDLE_PROBE_S = 60;
+
   private enum Stage {
     LOOK_UP("its name was not found in time"),
     CONNECT("connection timed out"),
@@ -127,10 +136,8 @@ final class TlsChannel implements AutoCloseable {
     if (stage == Stage.LOOK_UP && ip.isDone()) {
       socket.configureBlocking(false);
       socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
-      // Firewalls silently drop a connection that is idle for a few minutes, and the system's own
-      // first probe comes only after two hours.
       socket.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
-      socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, 60);
+      probeEvery(OPENING_PROBE_S);
       socket.connect(new InetSocketAddress(ip.join(), to.port()));
       begin(Stage.CONNECT, connectTimeout);
     }
@@ -325,6 +332,11 @@ final class TlsChannel implements AutoCloseable {
     buffers.giveBack();
   }
 
+  private void probeEvery(int seconds) throws IOException {
+    socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, seconds);
+    socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, seconds);
+  }
+
   private void begin(Stage next, Duration limit) {
     stage = next;
     stageEndsNs = System.nanoTime() + limit.toNanos();
@@ -349,6 +361,7 @@ final class TlsChannel implements AutoCloseable {
     if (theirs != null) {
       holder = connector.greeting.check(new ByteReader(theirs), Objects.requireNonNull(holder));
       Credentials.checkServer(to, holder);
+      probeEvery(IDLE_PROBE_S);
       stage = Stage.OPEN;
     }
   }
