@@ -40,8 +40,6 @@ def watch(folder: Path, flags: list[str]) -> int:
     disk = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
     pids, cores, threads, relays, series, listed = {}, {}, {}, {}, defaultdict(list), 0
     ran = defaultdict(dict)
-    # With 32 cores, the last is kept for the delaying proxy.
-    os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
 
     def follow_relays() -> None:
         while True:
@@ -67,6 +65,9 @@ def watch(folder: Path, flags: list[str]) -> int:
                     series["wrote", name].append((now, int(Path(f"/proc/{pid}/io").read_text().split()[11])))
                 if "driver-0" in pids and name not in cores:
                     cores[name] = frozenset(os.sched_getaffinity(pid))
+                    if name == "indexer-1":
+                        # Nobody waits for these cores. The spare one may take the disk's interrupts.
+                        os.sched_setaffinity(0, cores[name])
         series["freed", "disk"].append((now, int(disk.read_text().split()[13]) * 512))
         series["stolen", "host"].append((now, int(Path("/proc/stat").read_text().split(maxsplit=9)[8]) * 10))
         time.sleep(0.01)
