@@ -152,6 +152,12 @@ public final class DirectoryDisk implements DataDirectory {
   }
 
   @Override
+  public boolean hasOtherNames(String path) throws IOException {
+    return Files.isSymbolicLink(resolve(path))
+        || (int) Files.getAttribute(resolve(path), "unix:nlink") > 1;
+  }
+
+  @Override
   public Room room() {
     return new Room(root.toFile().getTotalSpace(), root.toFile().getUsableSpace());
   }

@@ -82,6 +82,11 @@ public interface Disk {
   /** Deletes a file if it exists. Those who have it open can still read it. */
   void delete(String path) throws IOException;
 
+  /** Tells whether a file is linked to another name, under which it outlasts its deletion. */
+  default boolean hasOtherNames(String path) throws IOException {
+    return false;
+  }
+
   /** The size of a file system, and how much of it can still be written. */
   record Room(long totalBytes, long freeBytes) {
     private static final long SPARED_BYTES = 1L << 30;

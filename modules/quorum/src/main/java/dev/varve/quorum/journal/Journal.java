@@ -64,6 +64,7 @@ public final class Journal {
   private final Executor loop;
   private final Loop diskLoop;
   private final LongConsumer syncTime;
+  private final TrimmedFiles trimmed;
   private final Deque<Write> waiting = new ArrayDeque<>();
   private final CompletableFuture<VarveException> failed = new CompletableFuture<>();
   private CompletableFuture<Unit> durable = Unit.done();
@@ -87,6 +88,7 @@ public final class Journal {
     this.host = host;
     this.loop = loop;
     this.diskLoop = diskLoop;
+    this.trimmed = new TrimmedFiles(host);
     this.file = lastFile;
     this.states = states;
     this.syncTime = host.metrics().timer("log_sync", "Time to write and sync a group of entries");
@@ -155,7 +157,7 @@ public final class Journal {
 
   /**
    * Deletes files once everything appended so far is durable, and this member's turn has come.
-   * Syncs wait tens of milliseconds for that, so members that did it together would stop commits.
+   * Syncs may wait for that, so members that did it together could stop commits.
    */
   void delete(List<Long> files, Group group) {
     int turn = group.everyone().stream().map(Group.Member::name).toList().indexOf(host.name());
@@ -165,11 +167,8 @@ public final class Journal {
 
   private void deleteNow(List<Long> files) {
     try {
-      for (long number : files) {
-        host.disk().delete(JournalFormat.path(number));
-        sizes.remove(number);
-      }
-      host.disk().syncDirectory(JournalFormat.DIRECTORY);
+      trimmed.delete(files);
+      files.forEach(sizes::remove);
     } catch (IOException e) {
       loop.execute(() -> fail("cannot delete a log file: " + e));
     }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Checks every byte of a node's journal and probe, running or not, and changes nothing. */
 public final class LogFiles {
@@ -24,19 +25,24 @@ public final class LogFiles {
     List<String> damaged = new ArrayList<>(DiskProbe.inspect(disk));
     List<Long> files = JournalFormat.files(disk);
     for (long file : files) {
-      String path = JournalFormat.path(file);
-      try {
-        int at =
-            JournalFormat.firstDamage(file, disk.readAllUncached(path), file == files.getLast());
-        if (at >= 0) {
-          damaged.add(path + " is damaged in the entry at byte " + at);
-        }
-      } catch (NoSuchFileException trimmed) {
-        // A running node has just finished with it.
-      } catch (IOException e) {
-        damaged.add(path + " cannot be read: " + e);
+      String damage = damageIn(disk, file, file == files.getLast());
+      // A running node may just have deleted it, and be emptying it.
+      if (damage != null && JournalFormat.files(disk).contains(file)) {
+        damaged.add(damage);
       }
     }
     return new Damaged(damaged);
+  }
+
+  private static @Nullable String damageIn(Disk disk, long file, boolean last) {
+    String path = JournalFormat.path(file);
+    try {
+      int at = JournalFormat.firstDamage(file, disk.readAllUncached(path), last);
+      return at < 0 ? null : path + " is damaged in the entry at byte " + at;
+    } catch (NoSuchFileException moved) {
+      return null;
+    } catch (IOException e) {
+      return path + " cannot be read: " + e;
+    }
   }
 }

@@ -40,10 +40,10 @@ public final class PacedFile implements AutoCloseable {
 
   /** Deletes a file if it exists. Those who have it open see it shrink to nothing. */
   public static void delete(Host host, String path) throws IOException {
-    try (PacedFile old = openIfAble(host, path)) {
+    try (PacedFile old = toFree(host, path)) {
       host.disk().delete(path);
       if (old != null) {
-        old.shrink();
+        old.free();
       }
     }
   }
@@ -52,11 +52,11 @@ public final class PacedFile implements AutoCloseable {
    * Renames a file durably, in the top directory. One that it replaces is as if {@link #delete}d.
    */
   public static void replace(Host host, String from, String to) throws IOException {
-    try (PacedFile old = openIfAble(host, to)) {
+    try (PacedFile old = toFree(host, to)) {
       host.disk().rename(from, to);
       host.disk().syncDirectory("");
       if (old != null) {
-        old.shrink();
+        old.free();
       }
     }
   }
@@ -89,17 +89,20 @@ public final class PacedFile implements AutoCloseable {
     file.close();
   }
 
-  /** A file that cannot be opened can still be deleted or replaced. */
-  private static @Nullable PacedFile openIfAble(Host host, String path) {
+  /**
+   * Opens a file that is about to be deleted or replaced, so that its room is kept until {@link
+   * #free}. Returns null for one that cannot be opened, or whose bytes are also another file's.
+   */
+  public static @Nullable PacedFile toFree(Host host, String path) {
     try {
-      return new PacedFile(host, host.disk().open(path));
+      return host.disk().hasOtherNames(path) ? null : new PacedFile(host, host.disk().open(path));
     } catch (IOException e) {
       return null;
     }
   }
 
-  /** A file system with a journal frees nothing until a sync, and then everything. */
-  private void shrink() throws IOException {
+  /** Empties it. A file system with a journal frees nothing until a sync, and then everything. */
+  public void free() throws IOException {
     for (size = file.size(); size > 0; ) {
       size = Math.max(0, size - FREED_AT_ONCE);
       file.truncate(size);
