@@ -18,13 +18,18 @@ Stack traces show two causes.
 A flush's worker whose rows have a large value waits for a share, as a merge's does. Flushes have their own quarter of the heap, so that none waits for a throttled merge.
 This is not on the path of a read or a commit. On a small heap such a flush is slower, which was not measured.
 
+## Fewer copies in a merge
+
+Traces of a merge of five runs, in one thread, showed three needless copies. A block's buffer doubled for its last byte. A key of 160 bytes was made from the whole text, through four copies. And each run read a block ahead.
+All three are gone, the last only for blocks of over 4 MiB, whose merges now wait for each fetch. That merge needed between 175 and 190 MiB, and now needs between 145 and 155.
+
 ## Left
 
-The merge. Fewer runs to a merge would cost every import on a small heap more passes, and the usual four may not fit either. A sound fix holds fewer copies of a value.
+A flush has its own quarter of the heap, so it can still meet a merge, and by estimate the two do not fit in 245 MiB. The script could not judge this: on three cores it passed five times in five, before the change and after it.
 
 ## Tests
 
-`MergeMemoryTest.theWorkersOfAFlushTakeTurnsToo` failed before the fix.
+`MergeMemoryTest.theWorkersOfAFlushTakeTurnsToo` failed before the fix, and `WideMergeTest`'s merge ran out of heap.
 
 `testing/checks/merge_of_wide_texts.py` is expected to fail. It now tells the nodes that they have eight cores. Before the fix it then failed twice in two runs, after passing once without that.
 With the fix it failed once in two, in a merge. So it still runs only when named. These runs turned off the exit on a full heap, to get the traces.

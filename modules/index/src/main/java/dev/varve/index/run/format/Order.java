@@ -5,6 +5,7 @@ import dev.varve.model.Index;
 import dev.varve.model.Search;
 import dev.varve.model.ValueCodec;
 import dev.varve.model.Values;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 
@@ -110,9 +111,20 @@ public enum Order {
     return switch (this) {
       case EAVT -> key.number(rows.e[i]).number(rows.a[i]).number(rows.t(i)).start();
       case AEVT -> key.number(rows.a[i]).number(rows.e[i]).start();
-      case AVET -> key.number(rows.a[i]).value(rows.value(i)).number(rows.e[i]).start();
+      case AVET -> key.number(rows.a[i]).value(startOfValue(rows, i)).number(rows.e[i]).start();
       case VAET -> key.value(rows.value(i)).number(rows.a[i]).number(rows.e[i]).start();
     };
+  }
+
+  /** Decodes no more of a long text than a key has room for. Its broken end is cut off too. */
+  private static Object startOfValue(DatomRows rows, int i) {
+    int enough = 2 * Key.MAX_BYTES;
+    if (rows.tag(i) != ValueCodec.STRING || rows.length[i] < 2 * enough) {
+      return rows.value(i);
+    }
+    ByteReader body = rows.body(i);
+    body.readVarInt();
+    return new String(rows.bytes(), body.position(), enough, StandardCharsets.UTF_8);
   }
 
   /** Returns how many of some sorted rows have a key below the given one. */

@@ -35,6 +35,10 @@ public final class BlockStream {
 
   public static final int FIRST_READ_BYTES = 32 << 10;
   static final int LARGEST_READ_BYTES = 256 << 10;
+
+  /** A merge has no room to read ahead of such a block, in each of its runs. */
+  private static final int HUGE_BLOCK_BYTES = 4 << 20;
+
   private static final int AROUND_BYTES = 16 << 10;
   private static final int REMEMBERED_BLOCKS = 128;
   private static final int UNKNOWN = -1;
@@ -213,7 +217,9 @@ public final class BlockStream {
       pending = null;
       accept(reply);
     }
-    if (ready.size() <= readAheadAt) {
+    Block next = ready.peek();
+    if (ready.size() <= readAheadAt
+        && !(isMerged && next != null && next.payload().length > HUGE_BLOCK_BYTES)) {
       readAhead();
     }
     return ready.poll();

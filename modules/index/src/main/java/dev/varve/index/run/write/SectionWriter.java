@@ -118,8 +118,7 @@ public final class SectionWriter {
   private void flush() {
     if (block.size > 0) {
       boolean isLarge = weight >= LARGE_BLOCK_BYTES;
-      byte[] payload = isLarge ? encodeApart(block) : encoder.encode(block);
-      witness.accept(BlockDecoder.decode(payload));
+      byte[] payload = isLarge ? BlockEncoder.encodeLarge(block) : encoder.encode(block);
       byte[] first =
           Key.stored(section, startsFamily ? Key.beforeFamily(block.e[0]) : order.key(block, 0));
       byte[] last = Key.stored(section, order.key(block, block.size - 1));
@@ -130,13 +129,8 @@ public final class SectionWriter {
         block.clear();
       }
       weight = 0;
+      witness.accept(BlockDecoder.decode(payload));
       extents.add(first, last, payload, rows);
-    }
-  }
-
-  private static byte[] encodeApart(DatomRows rows) {
-    try (BlockEncoder once = new BlockEncoder()) {
-      return once.encode(rows);
     }
   }
 }
