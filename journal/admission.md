@@ -5,7 +5,7 @@
 Three loads made writes collapse: [an outage's backlog](bugs/C364-a-backlog-of-writes-that-never-drains.md), [a backlog of guarded writes](bugs/C366-guarded-writes-fill-the-heap.md) and [one busy claim](bugs/C367-one-busy-claim.md).
 In each, a request cost more the longer the queue was, or refusing cost as much as saving. Each queue had its own rule for overload, and refused a request only once that had waited to its front.
 
-## The design
+## The first design
 
 | Part | What it does |
 | --- | --- |
@@ -63,15 +63,38 @@ The parts were not timed one by one.
 | Keep each family's next id and last change | Not built. It mends two questions, and a function's or a swap's reads would still catch up with the whole queue. A guard also covers components in other families |
 | Have the peer refuse at once what it holds | Not built. It would call a saved key `overloaded`, which the manual rules out |
 
+## The second pass
+
+| Part | What it does now |
+| --- | --- |
+| `Backlog` | A queue that grows so fast that callers will give up in 2 s is an overload too, so three times the rate is recognised in a second. It then keeps 200 ms, and those that were let in earlier are refused at that age. An overload lasts 3 s past its last refusal, or 1 s once the load is gone |
+| `SendWindow` | A peer with a backlog sends a new writer 16 writes, and one more for each quick answer. It refuses a write with no key at once while the writer is behind. It sends nothing then whose caller is about to give up, and gives one place in four to its oldest write. After 10 s with nothing held it bounds nothing |
+| The search for a writer | It rests while a writer that is behind answers. Each peer with a held write had asked the standby 20 times a second |
+| `Applier` | Turns that run the rules again have a queue of their own, and half of the stage while others wait. The others' group commits before such a turn |
+| `FamilyLines` | A place goes by what a rehearsal has changed: [C434](bugs/C434-writes-that-repeat-a-fact.md) |
+| `Committer` | A thread of its own renews the lease while the stage has appended nothing for 150 ms, for up to 2 s |
+| `SlowWriterDetector` | A writer that refuses is late at half the usual wait, since its queue is now shorter than that |
+
+`BacklogTest` has the cases and the bounds of 0.7.0's test again.
+
+These are single runs of `backlog_never_drains.py`, with 200 peers, changed to fit four cores of a crowded machine: both transactors share one, without the optimising compiler. The drivers filled their two, and the best rate varied by half between runs, so the shares are rough.
+
+| | Before | First try | Second | Last |
+| --- | --- | --- | --- | --- |
+| Best rate | 1,820 | 2,780 | 2,850 | 1,820 |
+| Saved a second in the first 3 s after the outage, and the next 3 | 384, 23 | 954, 1,960 | 1,425, 2,262 | 808, 1,860 |
+| Share of the best rate while the backlog drains | 85% | 71% | 73% | 88% |
+| Takeovers from overload | 1 | None | None | None |
+
+- The first try had five places a second for a refused peer, and searched for a writer all the time. 38% of the writer's answers were refusals.
+- The second had two places, and doubled them each second. All peers then opened together, the overload had lapsed, and the queue swung between nothing and 4 s. So time now earns places evenly, and an overload outlasts a lull.
+
+On the same cores, others' typical wait beside 1,000 guards a second on one claim was 8 ms, against 11 in the control. Beside 3,000 notes a second it was 18 against 8, with the worst second's p99 at 296 ms against 35. All four cores were full.
+
 ## What is next
 
-- **Refusals are not quick above about 1.2 times the best rate.** The writer refuses in 10 ms and a round trip, but what a peer holds fails only at its time limit: as `unknown-outcome` if it has its caller's key.
-  The aim of 100 ms needs a call that asks about many keys at once, or a weaker promise about saved keys. Writes with no key could be refused at once today.
-- **The first 15 s after an outage save an eighth to three quarters of the best rate.** Every peer sends all that it has to a new writer, and what waits in sockets seems younger than it is. Some of it commits for callers who have gone. A window should apply to a new route too.
-- **The lease is still renewed on the commit strand,** where syncs and tickets have no bound.
-- **`MissedTurns` keeps its own rule,** and those that wait in its line keep what they have read. A guard reaches it from about 2,000 components, by arithmetic. `db/retractEntity` still reads each component.
-- **Costly turns on many different families have no bounded share.** Others wait behind at most 600 of them.
-- **A queue overshoots before an overload is recognised.** `BacklogTest` allows 2 s and one second's excess, which is 11 s at ten times the rate. The old rules kept 200 ms from about the first second. A cold writer fails the old bound of 3 s, and is held to 4.
-- **A family's line is entered too early for some writes and too late for others:** [C434](bugs/C434-writes-that-repeat-a-fact.md) and [C435](bugs/C435-notes-after-a-long-history.md).
-- **`SendWindow` opens slowly in an idle peer,** by five places a second, and has no bound on how long its oldest write is passed over. This is from reading it.
+- **A write with its caller's key is not refused quickly above about 1.2 times the best rate.** Only the writer can say that the key is unsaved, so what a peer holds fails at its time limit, as `unknown-outcome`. The aim of 100 ms needs a call that asks about many keys at once.
+- **Others' p99 beside notes on one claim** misses the aim of twice, at least on four full cores.
+- **Costly turns hold places in preparation.** Past 320 of them, other writes wait behind them there, and are refused with them.
+- **A network thread can still run the last stage's answers** from within the log's own strand, which the renewal of the lease needs too. That is 16 tasks at most.
 - Not measured: HTTP writes, guarded writes at several times the best rate, peers of 0.7.0, which have no window, and three runs of each case.

@@ -22,16 +22,18 @@ import org.jspecify.annotations.Nullable;
  * the newest goes first, since an old one's caller is about to give up.
  *
  * <p>While nothing is refused, held writes leave in order, and each quick answer earns a whole
- * place. Time earns places too, twice as many in each second as in the one before.
+ * place. A window that has held nothing back for a while bounds nothing.
  */
 final class SendWindow<W> {
   /** So many from each of 500 peers keep a writer busy for about a second. */
   private static final int FIRST_PLACES = 16;
 
   private static final double EARNED_PER_ANSWER = 0.2;
-  private static final double EARNED_IN_FIRST_SECOND = 2;
+  private static final double EARNED_PER_SECOND = 2;
   private static final long QUICK_NS = Duration.ofMillis(200).toNanos();
   private static final long SECOND_NS = Duration.ofSeconds(1).toNanos();
+
+  private static final long FORGOTTEN_NS = Duration.ofSeconds(10).toNanos();
 
   /** One place in so many goes to the oldest write, so that a patient caller is not passed over. */
   private static final int OLDEST_EVERY = 4;
@@ -50,6 +52,10 @@ final class SendWindow<W> {
 
   private boolean wasRefused;
   private long answeredNs;
+
+  /** When it last held a write back, or was narrowed. */
+  private long heldNs;
+
   private long letOut;
 
   /** Takes whether a write's caller will wait long enough for a busy writer's answer. */
@@ -72,11 +78,16 @@ final class SendWindow<W> {
 
   /** Lets a new write out, or holds it and returns false. */
   boolean enter(W write) {
+    long nowNs = clockNs.getAsLong();
+    if (held.isEmpty() && nowNs - heldNs > FORGOTTEN_NS) {
+      places = Double.POSITIVE_INFINITY;
+    }
     if (!hasPlace() || (!held.isEmpty() && !isRefusing())) {
       held.add(write);
+      heldNs = nowNs;
       return false;
     }
-    out.put(write, clockNs.getAsLong());
+    out.put(write, nowNs);
     return true;
   }
 
@@ -128,6 +139,7 @@ final class SendWindow<W> {
   private void narrow(double left, boolean byRefusal) {
     places = left;
     narrowedNs = clockNs.getAsLong();
+    heldNs = narrowedNs;
     wasRefused = byRefusal;
   }
 
@@ -140,7 +152,6 @@ final class SendWindow<W> {
   }
 
   private double earnedByTime() {
-    double seconds = (double) (clockNs.getAsLong() - narrowedNs) / SECOND_NS;
-    return EARNED_IN_FIRST_SECOND * (StrictMath.pow(2, seconds) - 1);
+    return EARNED_PER_SECOND * (clockNs.getAsLong() - narrowedNs) / SECOND_NS;
   }
 }

@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
  *
  * <p>A burst or a stall is borne, since what is refused would only be sent again. An overload is a
  * wait that has been too long, or has grown too fast, for a second on end. The wait is then kept
- * short, until nothing has been refused for a second. See journal/admission.md.
+ * short, until nothing has been refused for a while. See journal/admission.md.
  */
 final class Backlog {
   /** The longest wait that leaves time to answer a caller with the default timeout. */
@@ -21,6 +21,9 @@ final class Backlog {
   private static final long BORNE_NS = Duration.ofSeconds(2).toNanos();
   private static final long SECOND_NS = Duration.ofSeconds(1).toNanos();
   private static final int TICKS = 20;
+
+  /** Peers that were refused hold their backlogs back, and take up to so long to press again. */
+  private static final long LULL_NS = Duration.ofSeconds(3).toNanos();
 
   /** A wait grows too fast if callers would give up on it in so many seconds. */
   private static final int FORESIGHT_SECONDS = 2;
@@ -82,16 +85,15 @@ final class Backlog {
     this.keptNs = keptNs;
     this.tick = tickAt(nowNs);
     this.bearableNs = nowNs;
-    this.refusedNs = nowNs - SECOND_NS;
+    this.refusedNs = nowNs - LULL_NS;
   }
 
   /** Counts a request, or returns false. */
   synchronized boolean join(long nowNs) {
     advance(nowNs);
     offered.inThisTick++;
-    if (nowNs - refusedNs >= SECOND_NS && nowNs - bearableNs <= SECOND_NS) {
-      cutToNs = Long.MAX_VALUE;
-    } else {
+    long calmNs = offered.perSecond() < best / 4 ? SECOND_NS : LULL_NS;
+    if (nowNs - refusedNs < calmNs || nowNs - bearableNs > SECOND_NS) {
       long waitNs = keptNs.getAsLong();
       if (exceeds(count + 1, waitNs, served.perSecond())) {
         refusedNs = nowNs;
@@ -101,6 +103,9 @@ final class Backlog {
         }
         return false;
       }
+    } else {
+      cutToNs = Long.MAX_VALUE;
+      refusedNs = nowNs - LULL_NS;
     }
     count++;
     return true;

@@ -82,6 +82,17 @@ class BacklogTest {
   }
 
   @Test
+  void anOverloadOutlastsALullOfItsSenders() {
+    steps(300, 3);
+    for (int i = 0; i < 200; i++) {
+      step(i % 2);
+    }
+    int before = waitsMs.size();
+    steps(300, 2);
+    assertThat(waitsMs.subList(before, waitsMs.size())).allMatch(ms -> ms <= 200);
+  }
+
+  @Test
   void anOverloadThatWillPassRefusesOnlyWhatItCouldNotAnswerInTime() {
     keptNs = Backlog.LONG_NS;
     steps(200, 3);
