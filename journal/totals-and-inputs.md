@@ -71,6 +71,8 @@ A branch's number is now its own in any function, but for the digits of `round`,
 | Stop beside any variable of `:with` | A filter on a many-valued attribute hid the way to the covers |
 | One source for both checks | A wider source let another aggregate's rows multiply a fee |
 
+Inside a rule of several bodies there is still one source, the widest. So another aggregate that varies with a variable which that rule hides counts the fee for each of its values.
+
 To watch every variable was rejected without a trial, since any filter with two matches would refuse a right total, and advise a wrong one.
 
 ## Inputs
