@@ -37,6 +37,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | [What caps an import](import-window.md) | The serial stage's appends, and a wider window that paid only in slow motion |
 | [Stops of commits](commit-stops.md) | One large array that stopped the whole writer, log members that deleted together, and a backlog that hid in a socket |
 | [A commit's wake-ups](commit-wake-ups.md) | Short time slices, the log's files freed in steps, and a sampler that made part of the tail |
+| [A commit in its peer](commit-cost.md) | Fewer copies of a request, and its path compiled in three parts |
 | [Admitted faults in storage](admitted-storage.md) | What became of each |
 | [Admitted faults in writes](admitted-in-writes.md) | What became of each, and why a lost segment of refused keys has no fix |
 | [Failover](failover.md) | A standby that rehearses, what it tells storage, and why overload keeps a short queue |

@@ -14,6 +14,9 @@ public final class ByteWriter {
   static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
+  /** A message often has a few bytes after its large part, which would double the array. */
+  private static final int SLACK = 64;
+
   private byte[] bytes;
   private int size;
 
@@ -120,7 +123,7 @@ public final class ByteWriter {
 
   private void reserve(int more) {
     if (more > bytes.length - size) {
-      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), bytes.length * 2));
+      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size + SLACK, more), bytes.length * 2));
     }
   }
 }

@@ -93,8 +93,7 @@ final class Viewers {
 
   /** Notes a write that is about to be sent, and returns what to run once it has ended. */
   Runnable sending(TxRequest request, @Nullable Viewer sender) {
-    if ((sender != null && !sender.admin())
-        || request.data().stream().noneMatch(Viewers::changesPolicy)) {
+    if ((sender != null && !sender.admin()) || !changesPolicy(request)) {
       return () -> {};
     }
     policyWritesUnderWay.incrementAndGet();
@@ -108,9 +107,14 @@ final class Viewers {
     return policyWritesUnderWay.get() > 0 ? bases.ownT() : ownPolicyT.get();
   }
 
-  private static boolean changesPolicy(@Nullable Object operation) {
-    return operation instanceof List<?> parts
-        && !parts.isEmpty()
-        && POLICY_OPERATIONS.contains(GivenName.of(parts.getFirst()));
+  private static boolean changesPolicy(TxRequest request) {
+    for (Object operation : request.data()) {
+      if (operation instanceof List<?> parts
+          && !parts.isEmpty()
+          && POLICY_OPERATIONS.contains(GivenName.of(parts.getFirst()))) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -11,13 +11,11 @@ import dev.varve.runtime.RetryBudget;
 import dev.varve.runtime.Timer;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -292,7 +290,12 @@ final class Exchange<R> {
   }
 
   private synchronized void stopTimers() {
-    Stream.of(retry, deadline).filter(Objects::nonNull).forEach(Timer::cancel);
+    if (retry != null) {
+      retry.cancel();
+    }
+    if (deadline != null) {
+      deadline.cancel();
+    }
   }
 
   private synchronized VarveException outOfTime() {
