@@ -11,7 +11,7 @@ Start with these. The sections below list every entry, with the trials and the d
 
 | Part | Entries |
 | --- | --- |
-| The main job | [Where the time goes](where-the-time-goes.md), [the short path](short-path.md), [one walker](one-walker.md), [one rule for a slow source](one-rule-for-a-slow-source.md), [a fault is not overload](a-fault-is-not-overload.md), [a relay's cache](relay-cache.md), [its threads](relay-loops.md) and [its lists](relay-lists.md) |
+| The main job | [Where the time goes](where-the-time-goes.md), [the short path](short-path.md), [the peer's cache](peer-pages.md), [one walker](one-walker.md), [one rule for a slow source](one-rule-for-a-slow-source.md), [a fault is not overload](a-fault-is-not-overload.md), [a relay's cache](relay-cache.md), [its threads](relay-loops.md) and [its lists](relay-lists.md) |
 | Writing | [Log replication](log-replication.md), [limiting growth](growth-limit.md), [the pipeline](transactor-pipeline.md), [the writer's present](present.md), [final refusals](final-refusals.md) [without words](refusals-without-words.md), [settling a key](settling-a-key.md), [the serial stage](serial-stage.md), [constraints](constraints.md), [takeovers](takeovers.md), [bulk import](bulk-import.md), [CSV](csv.md) |
 | Storing | [The format of runs](run-format.md), [runs or one tree](one-tree.md), [the sealed log](sealed-log.md), [segment placement](segment-placement.md), [zones](zones.md) |
 | Asking | [Datalog](datalog.md), [the entity type](entity-type.md), [reports](reports.md), [SQL's engine](sql-engine.md) and [its port](sql-port.md) |
@@ -141,6 +141,8 @@ Start with these. The sections below list every entry, with the trials and the d
 | [5 billion facts](five-billion.md) | This release on a store of the full size |
 | [Ten times the size](ten-times.md) | Arithmetic for 50 billion facts and 5,000 peers, and what would break first |
 | [Second 34](second-34.md) | Why the p99 doubled late in every run, whose compiling a peer does, and its first answer |
+| [The peer's cache in pages](peer-pages.md) | Ending long pauses and full collections: a ring or pages, on the heap or off it |
+| [What a read sends](what-a-read-sends.md) | Calls, system calls, wake-ups and bytes for each read, and a writer's needless polls |
 | [Timing the short path](timing-the-short-path.md) | The main job beside 0.6.0 on idle machines, step by step, and what its slowest reads wait for |
 | [Where the time goes](where-the-time-goes.md) | The whole store and the whole load together, beside the limits of the hardware |
 | [500 peers on 220 cores](five-hundred-peers.md) | The whole load on 400 million facts: the limit moves from the relays to slowed machines of peers |
