@@ -159,6 +159,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | [0.5.0 against rivals](rivals-0.5.0.md) | Datomic and PostgreSQL, and a worklist that became slower |
 | [Admitted failures of reads](admitted-reads.md) | What was fixed, what cannot be, and what is still untraced |
 | [One rule for a slow source](one-rule-for-a-slow-source.md) | A blocking call under one watchdog, which rules for late calls proved needed, and noticing overload on full cores |
+| [One judge of overload](one-judge-of-overload.md) | A surge that a pool hides, and limits that fell too far on full cores |
 | [A fault is not overload](a-fault-is-not-overload.md) | Telling them apart by the demand, a limit for each kind of read, and cold peers on 32 cores |
 | [Shedding by the wait](shedding-by-wait.md) | Why rates do not show overload, and a limit that cannot keep itself in force |
 | [Admission](admission.md) | One rule for a writer's backlogs, a line for each busy claim, and peers that hold back |

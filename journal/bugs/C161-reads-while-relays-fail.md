@@ -125,6 +125,10 @@ The newest run, with 31 failed reads, is in [the admitted failures](../admitted-
 
 The short path's rule of overload failed over 2,000 reads in one round. [Its successor](../a-fault-is-not-overload.md) refuses none there, and 20 to 73 time out.
 
+## After the one judge
+
+A starved peer now [gives its relay longer, and refuses less](../one-judge-of-overload.md). This bug's own check was not run again.
+
 ## Cost
 
 A hedge makes one more call, at the same time as its read. A patient peer whose relay is over 2 s behind a read now leaves it sooner, perhaps for storage.

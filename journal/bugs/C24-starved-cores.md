@@ -38,6 +38,10 @@ Of about 120,000 reads, 66,000 were answered and 37,000 [refused as overload](..
 
 The two overdue calls of the record with seed 7201 were not traced, since that record was not kept.
 
+## After the one judge
+
+A starved peer now [gives its relay longer, and refuses less](../one-judge-of-overload.md). This bug's own check was not run again.
+
 ## Cost
 
 Where answers or renewals have lately been late, replacing a frozen or cut-off writer takes up to 3.5 s longer. In the last run above, paused writers were replaced after 2.5 to 4.2 s, and those that were cut off after 1.4 s. One that is cut off from storage alone takes 450 ms longer: writes resume after 1.66 s in the simulation. A killed one is replaced as fast as before.

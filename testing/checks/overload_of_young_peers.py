@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Asked for twice its best rate, the system answers nine tenths of that rate, even if its peers are young.
+"""Asked for twice its best rate, the system answers nine tenths of that rate, and 99% of those within 50 ms.
 
 Peers with 256 threads each read the standard load, unchecked, through two relays. With --limit peers they share
 one core, and with --limit relays the relays do. Rising rates find the best one, on peers that have compiled their
@@ -187,4 +187,5 @@ figure = f"At twice the best rate of {best:.0f} a second, compiled peers answere
 if shares[0] < 0.8:
     print("The control failed.", figure)
     sys.exit(2)
-finish(shares[1] >= 0.9, figure)
+prompt = trial["prompt"] / trial["answered"]
+finish(shares[1] >= 0.9 and prompt >= 0.99, f"{figure}, {prompt:.0%} of which came within 50 ms")
