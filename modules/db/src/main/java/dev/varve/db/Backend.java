@@ -10,7 +10,7 @@ import dev.varve.model.Datom;
 import dev.varve.model.Scan;
 import dev.varve.model.Schema;
 import dev.varve.runtime.Unit;
-import dev.varve.runtime.flow.WeightedSemaphore;
+import dev.varve.runtime.WeightedSemaphore;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;

@@ -5,7 +5,7 @@ import dev.varve.model.Frame;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Timer;
 import dev.varve.runtime.Unit;
-import dev.varve.runtime.flow.WeightedSemaphore;
+import dev.varve.runtime.WeightedSemaphore;
 import dev.varve.tx.Limits;
 import java.lang.ref.WeakReference;
 import java.time.Duration;

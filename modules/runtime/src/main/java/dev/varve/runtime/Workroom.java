@@ -1,6 +1,5 @@
 package dev.varve.runtime;
 
-import dev.varve.runtime.flow.WeightedSemaphore;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 

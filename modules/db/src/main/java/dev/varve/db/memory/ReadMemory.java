@@ -5,7 +5,7 @@ import dev.varve.model.VarveException;
 import dev.varve.runtime.HeapBudget;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Metrics;
-import dev.varve.runtime.flow.WeightedSemaphore;
+import dev.varve.runtime.WeightedSemaphore;
 import java.util.concurrent.atomic.LongAdder;
 
 /**

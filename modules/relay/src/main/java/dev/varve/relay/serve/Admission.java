@@ -5,7 +5,7 @@ import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
-import dev.varve.runtime.flow.WeightedSemaphore;
+import dev.varve.runtime.WeightedSemaphore;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;

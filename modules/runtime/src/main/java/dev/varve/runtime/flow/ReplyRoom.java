@@ -6,6 +6,7 @@ import dev.varve.runtime.Host;
 import dev.varve.runtime.Network;
 import dev.varve.runtime.Timer;
 import dev.varve.runtime.Unit;
+import dev.varve.runtime.WeightedSemaphore;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

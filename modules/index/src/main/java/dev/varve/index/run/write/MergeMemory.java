@@ -1,7 +1,7 @@
 package dev.varve.index.run.write;
 
 import dev.varve.runtime.Host;
-import dev.varve.runtime.flow.WeightedSemaphore;
+import dev.varve.runtime.WeightedSemaphore;
 
 /**
  * The heap that one writer's merges, or its flushes, share for large values. A worker that meets

@@ -1,8 +1,7 @@
-package dev.varve.runtime.flow;
+package dev.varve.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.varve.runtime.Unit;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 

@@ -1,6 +1,5 @@
-package dev.varve.runtime.flow;
+package dev.varve.runtime;
 
-import dev.varve.runtime.Unit;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
