@@ -25,3 +25,16 @@ Meanwhile it gives calls [an eighth of its time](../cold-and-overloaded-relays.m
 No commit failed and no answer was wrong. Far fewer reads fail, but 17% fewer are prompt. By reading, that is because refused reads now go to storage and hold their callers' threads. It stays open.
 
 A loading relay now [makes calls wait](../cold-relays-at-full-load.md), and refuses none.
+
+## Keeping what a miss has fetched
+
+[A trial](../experiments/cold-relays/keep-misses.patch) put each missed family in the store while the relay loaded, so that the most wanted came first. One relay of two cores was wiped under 1,500 reads a second, on 20 million facts.
+Each row is one run, on a machine whose load was about 80.
+
+| | Loading took | Failed reads |
+| --- | --- | --- |
+| As it is | 16 s | 3,658 |
+| With the trial | 21 s | 10,080 |
+
+With no reads, loading took 8 s. Nearly all failures were `overloaded`, though no peer logged that it had begun to refuse. By their number they are the driver's own, which gives up on a read that is 4,096 behind.
+The trial was not kept. A missed family already stays in the heap's cache, so packing it again only takes cores from loading. The bug stays open.
