@@ -51,7 +51,7 @@ That stops most searches of the attribute until those values are replaced or the
 A crash in a rewrite leaves a copy that no table owns. Copying into a committed table and swapping it in would leave none, but a dump whose snapshot is older than the swap would find that table empty: a loss in place of a leak.
 So the rewrite stays, and a sweep lists the files. It switches the log past every file that it has listed, recycled ones too, and waits until they are gone.
 
-Listing needs three grants that the manual of 0.7.0 did not ask for. At first a sweep without them succeeded if it had no cause to doubt, which [was wrong](bugs/S122-sweep-without-grants.md). It now does its work, and then fails and prints the grant.
+Listing needs three grants that the manual of 0.7.0 did not ask for. A sweep without them succeeds if it has no cause to doubt, and no slot or archive needs the log. That [leaves a gap](bugs/S122-sweep-without-grants.md).
 The rewrite is `CLUSTER`. Unlike `VACUUM FULL`, it fails for a role that does not own the table.
 
 ## Calls

@@ -1,5 +1,7 @@
 # S122: a sweep that could not list files succeeded
 
+**It is open,** for two cases that the role cannot see. The reported case is fixed.
+
 ## Found by
 
 A model that tested the fixes of erasure.
@@ -10,24 +12,28 @@ With the grants of 0.7.0's manual, `seal sweep` succeeded while a replication sl
 
 ## Cause
 
-Such a sweep succeeded unless it knew of a cause to doubt.
+Such a sweep cannot list the server's files. It succeeded unless it knew of a crash or of a bad setting.
 
 ## Fix
 
-It destroys keys, rewrites the tables, switches the log and makes a checkpoint as before. Then, if the store has any destroyed key, it fails and prints the grant. The count of doubts is deleted.
+It also waits until no replication slot needs the log that had the key, and the archive has taken it. Any role may read both.
 
-No evidence that needs no grant suffices:
+| Where a key may still be | Why the role cannot tell |
+| --- | --- |
+| A recycled file of the log | `wal_recycle` tells only the present. The manual requires it to be off, and a sweep remembers having seen it on. The marked test turns it on between two sweeps |
+| A copy that a crashed sweep of 0.7.0 left | That release kept no count. By reasoning, `pg_database_size` cannot show a small copy, since it includes `pg_internal.init` |
 
-| Where a key may be | What any role may read | Why that is not enough |
-| --- | --- | --- |
-| Log that a slot or the archive keeps | `pg_replication_slots`, `pg_stat_archiver` | It would mend the reported case, but is one more list of reasons to keep a file |
-| A recycled file of the log | `wal_recycle` | It tells only the present. The test turns it on for one checkpoint between sweeps, and the key is still in a file after all that the role can do |
-| A copy that a crash has left | `pg_database_size`, less the tables' sizes | By reasoning: the rest includes `pg_internal.init`, whose size the role cannot read, and which is larger than a small copy |
+With the grants, which the changelog asks for, a sweep sees both.
+
+## An attempt that was undone
+
+A sweep without the grants did its work, and then always failed and printed the grant. That closed both cases, and deleted the count of doubts.
+But it failed every daily sweep that follows 0.7.0's manual, on servers that hold no copy of any key.
 
 ## Cost
 
-A daily sweep that was set up for 0.7.0 exits with an error until the grant is made, and rewrites the same tables each time.
+Without the grants, a sweep that has destroyed a key waits up to 30 s for a slot or the archive.
 
 ## Tests
 
-`SealFaultsTest`: the two that begin with `noSweepWithoutTheGrants`, and `aRoleThatMayNotListFilesDestroysKeysAndThenAsksForTheGrants`. That one replaces a test which required such a sweep to succeed.
+`SealFaultsTest`: the two that begin with `noSweepWithoutTheGrants`, of which one is marked as expected to fail, and `aRoleThatMayNotListFilesStillSweeps`.

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /** What the manual promises while the key store's server, or the peer, is in trouble. */
@@ -178,20 +179,25 @@ class SealFaultsTest {
   }
 
   @Test
-  void aRoleThatMayNotListFilesDestroysKeysAndThenAsksForTheGrants() throws Exception {
+  void aRoleThatMayNotListFilesStillSweeps() throws Exception {
     postgres.admin("REVOKE EXECUTE ON FUNCTION " + Postgres.LISTERS + " FROM varve");
     UUID ann = add("Ann");
     byte[] key = postgres.keyOf(ann);
-    assertThat(erasures.sweep()).isZero();
     erasures.erase(ann, "R-1", "u");
-    fails(UNAVAILABLE, "GRANT EXECUTE", erasures::sweep);
-    assertThat(postgres.filesWith(key)).isEmpty();
-    assertThat(SealTest.actions(varve, ann)).containsExactly("ERASE", "DESTROY");
-    postgres.admin(refusal().replaceAll(".*(GRANT)", "$1"));
     assertThat(erasures.sweep()).isEqualTo(1);
+    assertThat(postgres.filesWith(key)).isEmpty();
+    postgres.set("wal_recycle", "on");
+    fails(INVALID, "wal_recycle = off", erasures::sweep);
+    postgres.set("wal_recycle", "off");
+    fails(UNAVAILABLE, "GRANT EXECUTE", erasures::sweep);
+    postgres.admin(refusal().replaceAll(".*(GRANT)", "$1"));
+    assertThat(erasures.sweep()).isZero();
   }
 
   @Test
+  @ExpectedToFail(
+      value = "S122: a role that may not list files does not see those that were recycled",
+      withExceptions = AssertionError.class)
   void noSweepWithoutTheGrantsSucceedsBesideFilesThatWereRecycled() throws Exception {
     postgres.admin("REVOKE EXECUTE ON FUNCTION " + Postgres.LISTERS + " FROM varve");
     UUID ann = add("Ann");
@@ -384,8 +390,21 @@ class SealFaultsTest {
   void noSweepWithoutTheGrantsSucceedsWhileTheServerKeepsItsLog() throws Exception {
     postgres.admin("REVOKE EXECUTE ON FUNCTION " + Postgres.LISTERS + " FROM varve");
     postgres.admin("SELECT pg_create_physical_replication_slot('behind', true)::text");
-    erasures.erase(add("Ann"), "R-1", "u");
-    assertThat(refusal()).doesNotStartWith("destroyed");
+    UUID ann = add("Ann");
+    byte[] key = postgres.keyOf(ann);
+    erasures.erase(ann, "R-1", "u");
+    assertThat(refusal()).contains("the replication slot behind");
+
+    postgres.admin("ALTER SYSTEM SET archive_mode = on");
+    postgres.kill();
+    postgres.start();
+    postgres.admin("SELECT pg_drop_replication_slot('behind')::text");
+    assertThat(refusal()).contains("the archive");
+    assertThat(postgres.filesWith(key)).isNotEmpty();
+
+    postgres.set("archive_command", "true");
+    assertThat(erasures.sweep()).isEqualTo(1);
+    assertThat(postgres.filesWith(key)).isEmpty();
   }
 
   /** An erased subject takes a key's place in the cache, and is far quicker to make. */

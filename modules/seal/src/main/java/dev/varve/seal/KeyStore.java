@@ -72,7 +72,7 @@ record KeyStore(DataSource source, Key master, UUID origin) {
 
   /**
    * A store of 0.7.0 lacks these columns, and gets them when one is first to be written. Only
-   * earlier programs use {@code whole_to} and {@code doubts}.
+   * earlier programs use {@code whole_to}.
    */
   private static final String MORE_COLUMNS =
       """

@@ -30,16 +30,28 @@ final class Scrubber {
       """;
 
   /**
-   * Rewrites a table, as VACUUM FULL does, but fails for a role that does not own it. While it
-   * waits for its lock, as behind a dump, every reader waits behind it. It commits at once, since a
-   * crash before that leaves the copy in a file that no table owns.
+   * Rewrites a table, as VACUUM FULL does. A crash leaves the copy in a file that no table owns, so
+   * the store has a doubt for as long as this runs. While it waits for its lock, as behind a dump,
+   * every reader waits behind it.
    */
   private static final String REWRITE =
       """
-      DO $$ BEGIN
+      DO $$ DECLARE failure text; BEGIN
+        COMMIT;
+        SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
         SET LOCAL synchronous_commit = local;
-        SET LOCAL lock_timeout = '2s';
-        CLUSTER varve_seal.%1$s USING %1$s_pkey;
+        UPDATE varve_seal.store SET doubts = doubts + 1;
+        COMMIT AND CHAIN;
+        SET LOCAL synchronous_commit = local;
+        BEGIN
+          SET LOCAL lock_timeout = '2s';
+          CLUSTER varve_seal.%1$s USING %1$s_pkey;
+        EXCEPTION WHEN OTHERS OR query_canceled THEN failure := SQLERRM;
+        END;
+        SET LOCAL lock_timeout = 0;
+        UPDATE varve_seal.store SET doubts = doubts - 1;
+        COMMIT;
+        IF failure IS NOT NULL THEN RAISE '%%', failure; END IF;
       END $$\
       """;
 
@@ -88,6 +100,9 @@ final class Scrubber {
 
   /** Returns how many keys have left the files. */
   static int scrub(Sql sql) throws SQLException {
+    // Recycled files outlast the setting.
+    String doubt = "UPDATE varve_seal.store SET doubts = doubts + 1";
+    sql.transactLocally(tx -> tx.texts(doubt + " WHERE current_setting('wal_recycle')::boolean"));
     checkServer(sql);
     List<String> gone = new ArrayList<>();
     List<String> kept = new ArrayList<>();

@@ -16,8 +16,8 @@ final class ServerFiles {
   private static final String MAY_LIST =
       "SELECT WHERE (SELECT bool_and(has_function_privilege(f, 'EXECUTE')) FROM unnest(?) f)";
 
-  private static final String DESTROYED =
-      "SELECT FROM varve_seal.keys WHERE state = 'DESTROYED' LIMIT 1";
+  private static final String IN_DOUBT =
+      "SELECT FROM varve_seal.store WHERE doubts > 0 OR current_setting('summarize_wal', true)::boolean";
 
   /** A server that took over has a log of its own, which its primary's sweeps did not clear. */
   private static final String UNCLEARED =
@@ -27,6 +27,21 @@ final class ServerFiles {
   /** A file's number follows its timeline. A recycled one is numbered ahead of the log's end. */
   private static final String LOG =
       "FROM (SELECT name, substr(name, 9, 16) COLLATE \"C\" number FROM pg_ls_waldir() WHERE name ~ '^[0-9A-F]{24}(\\.partial)?$') log";
+
+  /** Who still needs the log's file of a given number, as any role may read. */
+  private static final String KEEPERS =
+      """
+      SELECT name FROM (
+        SELECT 'the replication slot ' || slot_name, pg_walfile_name(restart_lsn - 1)
+        FROM pg_replication_slots WHERE restart_lsn IS NOT NULL
+        UNION ALL SELECT 'the archive', NULL FROM pg_stat_archiver
+        WHERE current_setting('archive_mode') <> 'off'
+          AND coalesce(substr(substring(last_archived_wal FROM '^[0-9A-F]{24}$'), 9), '') COLLATE "C" < ?
+      ) keeper (name, file) WHERE coalesce(substr(file, 9), '') COLLATE "C" <= ?\
+      """;
+
+  private static final String NUMBER_IN_USE =
+      "substr(pg_walfile_name(pg_current_wal_insert_lsn()), 9)";
 
   /** A dropped table's file is emptied at once, and may stay so. */
   private static final String OWNERLESS =
@@ -56,11 +71,11 @@ final class ServerFiles {
    * @param hasRewritten whether keys have left the tables, and must now leave the log
    */
   static void clear(Sql sql, boolean hasRewritten) throws SQLException {
+    Patience patience = new Patience(PATIENCE);
     if (!exists(sql, MAY_LIST, (Object) LISTERS.toArray(String[]::new))) {
-      clearUnseen(sql);
+      clearUnseen(sql, hasRewritten, patience);
       return;
     }
-    Patience patience = new Patience(PATIENCE);
     if (hasRewritten || exists(sql, UNCLEARED)) {
       clearLog(sql, patience);
       sql.transactLocally(
@@ -72,13 +87,7 @@ final class ServerFiles {
   /** Has the server delete every file of the log that it has now. */
   private static void clearLog(Sql sql, Patience patience) throws SQLException {
     String last = sql.texts("SELECT max(number) " + LOG).getFirst();
-    String inUse =
-        "SELECT WHERE substr(pg_walfile_name(pg_current_wal_insert_lsn()), 9) COLLATE \"C\" <= ?";
-    while (exists(sql, inUse, last)) {
-      // A file that nothing was written to is not switched.
-      sql.transactLocally(tx -> tx.texts("SELECT pg_current_xact_id()"));
-      sql.run("SELECT pg_switch_wal()");
-    }
+    switchPast(sql, last);
     List<String> kept;
     do {
       checkpoint(sql);
@@ -91,16 +100,33 @@ final class ServerFiles {
     }
   }
 
-  /**
-   * A role that was set up for 0.7.0 cannot look. Nothing that it may read shows a recycled file of
-   * the log, or a copy that a crash has left, so it can only do its part.
-   */
-  private static void clearUnseen(Sql sql) throws SQLException {
-    if (exists(sql, DESTROYED)) {
+  private static void switchPast(Sql sql, String number) throws SQLException {
+    while (exists(sql, "SELECT WHERE " + NUMBER_IN_USE + " COLLATE \"C\" <= ?", number)) {
+      // A file that nothing was written to is not switched.
+      sql.transactLocally(tx -> tx.texts("SELECT pg_current_xact_id()"));
       sql.run("SELECT pg_switch_wal()");
+    }
+  }
+
+  /** A role that was set up for 0.7.0 cannot look, so it must have no cause to doubt. */
+  private static void clearUnseen(Sql sql, boolean hasRewritten, Patience patience)
+      throws SQLException {
+    String last = sql.texts("SELECT " + NUMBER_IN_USE).getFirst();
+    switchPast(sql, last);
+    List<String> keepers;
+    do {
+      // Only a checkpoint that begins after they have let the file go deletes it.
+      keepers = hasRewritten ? sql.texts(KEEPERS, last, last) : List.of();
       checkpoint(sql);
+    } while (!keepers.isEmpty() && patience.waits(sql));
+    if (!keepers.isEmpty()) {
       throw new SQLException(
-          "the keys that were due are destroyed, but this role cannot see whether a file still holds one. Run as its superuser, in this database: GRANT EXECUTE ON FUNCTION %s TO %s"
+          "a key may still be in pg_wal: sweep again once %s has caught up"
+              .formatted(keepers.getFirst()));
+    }
+    if (exists(sql, IN_DOUBT)) {
+      throw new SQLException(
+          "a crash or a setting may have left keys in its files. So that a sweep can look, run as its superuser: GRANT EXECUTE ON FUNCTION %s TO %s"
               .formatted(
                   String.join(", ", LISTERS),
                   sql.texts("SELECT quote_ident(current_user)").getFirst()));
@@ -109,7 +135,7 @@ final class ServerFiles {
 
   /** It deletes log that a standby without a slot may lack, so a commit waits for that first. */
   private static void checkpoint(Sql sql) throws SQLException {
-    sql.transact(tx -> tx.texts("UPDATE varve_seal.store SET format = format"));
+    sql.transact(tx -> tx.texts("UPDATE varve_seal.store SET doubts = doubts"));
     sql.run("CHECKPOINT");
   }
 
