@@ -145,6 +145,7 @@ class ClockWatchTest {
   @Test
   void oneThatHasFollowedMoreThanTheyHaveGoesBack() {
     List<Machine> machines = start(3);
+    world.runFor(Duration.ofSeconds(10));
     machines.forEach(machine -> machine.step = Duration.ofSeconds(70));
     world.runFor(Duration.ofSeconds(10));
     machines.getLast().accept();
