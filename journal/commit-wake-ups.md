@@ -33,7 +33,7 @@ Of 1.26 million commits the median took 3.0 ms, the p99 13.2 and the p99.9 24.1.
 - **No safepoint** of the writer, or of the one member that was looked at, took over 3.8 ms.
 - **Of the 45 largest groups of commits that took over 20 ms, 21 came as exactly 32 MiB were freed.** That is a trimmed file of the log. The members [take turns](commit-stops.md#members-that-delete-together), but here they share a disk,
   which synced nothing for about 20 ms each time.
-- Six more, of 34 to 61 ms, came with 67 to 103 MB written at once. The kernel was probably writing back the drivers' records, which is not proved. The slowest, of 95 ms, was not explained.
+- Six more, of 34 to 61 ms, came with 67 to 103 MB written at once. See [below](#what-the-kernel-writes-back). The slowest, of 95 ms, was not explained.
 
 **The sampler made part of what it measured.** It ran on the last core, which also takes the disk's interrupts, and the many syncs of 4 to 5 ms were a tick of the scheduler long. The next run tested that, and `slowest.py` now keeps off that core.
 Earlier figures from it, or from `hops.py`, may be too high.
@@ -64,6 +64,8 @@ A row's p99.9 depends on whether it met a deletion, so that column says little.
 A thread that wakes on a busy core waits for the next tick, up to 4 ms here, unless its slice is shorter than that of the one which runs. Members' and relays' loops had short slices already.
 [Two earlier trials](commit-tail.md) had found no gain for these threads, in crowded runs and in one whose sampler shared the disk's core. Here all three rows with them agree. It needs Linux 6.12.
 
+With 1,000 commits in flight on four crowded cores, in turn, the rate was 21, 15 and 18 thousand a second with this entry's changes, and 19, 16 and 20 without. So no cost shows.
+
 Writing over zeros gains nothing beside short slices, and would change what the end of a file means. So the log's format stays.
 
 ## Freeing in steps
@@ -76,6 +78,15 @@ A member now takes a trimmed file's name away, syncs the directory, and then shr
 - `varve verify` reports damage only in a file that is still there.
 
 Smaller files were passed over: a long tail would have tens of thousands, and each begins with a copy of every ref.
+
+A file of 32 MiB held the disk for 12, 12 and 23 ms when it was freed at once. In steps the longest took 4.9, 2.3 and 2.4, and all sixteen together 26 to 29.
+
+## What the kernel writes back
+
+These machines leave a written page in memory for ten minutes, not the usual half minute. The six bursts came ten minutes after the checkout and the build.
+A nine-minute run and its warm-up last just over ten, so all the drivers' records then fell due together, on the log's disk. That fits a p99.9 of 37 to 96 ms which no shorter run showed, but those runs were not traced.
+
+In a small program, writing back 385 MB in 77 files took 0.24 to 0.31 s, during which a log's syncs took up to 68 to 90 ms. `bin/bench run` now syncs the drivers' files, one every 50 ms, for any version that it drives. **That is no gain of Varve's.**
 
 ## What stands in the way
 

@@ -56,12 +56,14 @@ final class Trial {
       throws IOException, InterruptedException, ExecutionException {
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
       Future<?> metering = threads.submit(() -> meter.run(plan, clock));
+      Future<?> syncing = threads.submit(() -> WriteBack.run(folder.path(), clock, plan.endNs()));
       planned.forEach(
           fault -> faults.put(fault, threads.submit(() -> fault.inflict(fleet, plan, clock))));
       if (search != null) {
         stopWhenOver(search);
       }
       metering.get();
+      syncing.get();
     }
     if (plan.tailSeconds() > 0) {
       clock.sleepUntil(clock.atMost(plan.endNs() + Plan.SECOND_NS));
