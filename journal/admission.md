@@ -89,11 +89,16 @@ These are single runs of `backlog_never_drains.py`, with 200 peers, changed to f
 - The first try had five places a second for a refused peer, and searched for a writer all the time. 38% of the writer's answers were refusals.
 - The second had two places, and doubled them each second. All peers then opened together, the overload had lapsed, and the queue swung between nothing and 4 s. So time now earns places evenly, and an overload outlasts a lull.
 
+One more run of the last version, with `--curve`, had a best rate of 1,860. It saved 99%, 144%, 95% and 180% of that at 1, 2, 3 and 4.3 times the rate, with no takeover. The backlog then drained at 82%, with one takeover for being behind, 7 s after the outage.
+
+Beside 0.7.0 on the same cores, at 1,500 writes a second, the writer's µs for a commit were 275, 229, 225, 235 and 240, against 269, 214, 218, 230 and 249. That is 2% more.
+
 On the same cores, others' typical wait beside 1,000 guards a second on one claim was 8 ms, against 11 in the control. Beside 3,000 notes a second it was 18 against 8, with the worst second's p99 at 296 ms against 35. All four cores were full.
 
 ## What is next
 
 - **A write with its caller's key is not refused quickly above about 1.2 times the best rate.** Only the writer can say that the key is unsaved, so what a peer holds fails at its time limit, as `unknown-outcome`. The aim of 100 ms needs a call that asks about many keys at once.
+- **A standby may still take over once while a backlog drains.** In the run above it had probably remembered a higher rate of its own, from the overload before. That cost about 6 s at three quarters of the rate.
 - **Others' p99 beside notes on one claim** misses the aim of twice, at least on four full cores.
 - **Costly turns hold places in preparation.** Past 320 of them, other writes wait behind them there, and are refused with them.
 - **A network thread can still run the last stage's answers** from within the log's own strand, which the renewal of the lease needs too. That is 16 tasks at most.
