@@ -22,4 +22,5 @@ While the room is full, a fetch of over 256 KiB starts again, after its wait.
 
 ## Tests
 
-`every_read_at_once.py`, `WorkroomTest`, `large_claims_end_a_peer_with_no_relay.py` and `large_claims_end_a_relay_and_its_peers.py`.
+`RareLargeValuesTest.aCrowdOfFetchesCountsFamiliesOfManyMiddlingValues` fails if rows take no room. `large_claims_end_a_peer_with_no_relay.py` and `large_claims_end_a_relay_and_its_peers.py` showed the bug.
+`every_read_at_once.py` guards the whole kind, but does not show this bug: the old code passed it three times, with many time-outs.

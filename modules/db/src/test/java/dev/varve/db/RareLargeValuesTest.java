@@ -4,6 +4,7 @@ import static dev.varve.db.Ledger.BODY;
 import static dev.varve.db.Ledger.TAGS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.db.history.Key;
 import dev.varve.index.run.RunConfig;
 import dev.varve.index.run.Runs;
 import dev.varve.index.run.read.LargeBlocks;
@@ -28,6 +29,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RareLargeValuesTest {
   private static final int DOCUMENTS = 50;
   private static final int DOCUMENT_BYTES = 512 << 10;
+  private static final int MIDDLING_BYTES = 300;
+  private static final int MIDDLING_VALUES = 3000;
   private static final int SMALL_FACTS = 1000;
   private static final int MANY_SMALL_FACTS = 30_000;
 
@@ -94,6 +97,35 @@ class RareLargeValuesTest {
       assertThat(found.equals(expected(families.get(i)))).isTrue();
     }
     assertThat(mostHeld.get()).isBetween((long) DOCUMENT_BYTES, 6 * LargeBlocks.TOGETHER_BYTES);
+  }
+
+  /** No block of these families is large, so only their rows show what they take. */
+  @Test
+  void aCrowdOfFetchesCountsFamiliesOfManyMiddlingValues() {
+    Random random = new Random(1);
+    byte[] body = new byte[MIDDLING_BYTES];
+    for (long family = 2; family < 2 + DOCUMENTS; family++) {
+      for (int member = 0; member < MIDDLING_VALUES; member++) {
+        random.nextBytes(body);
+        ledger.set(Ids.of(family, member), BODY, Base64.getEncoder().encodeToString(body));
+      }
+      ledger.commit();
+      families.add(new Runs.Read(Key.family(family).scan(), 0, ledger.t(), false));
+    }
+    storage.flush(ledger.frames, ledger.schema(ledger.t()));
+    Runs runs = storage.open(DbConfig.defaults()).runs();
+    host.heap().export(host.metrics());
+    AtomicLong mostHeld = new AtomicLong();
+    storage.beforeRead = () -> mostHeld.accumulateAndGet(figure("heap_held_bytes"), Math::max);
+
+    var fetches = families.stream().map(family -> fetch(runs, List.of(family))).toList();
+    for (int i = 0; i < DOCUMENTS; i++) {
+      List<Datom> found = host.await(fetches.get(i)).getFirst().datoms();
+      assertThat(found.equals(expected(families.get(i)))).isTrue();
+    }
+    assertThat(mostHeld.get())
+        .isBetween((long) MIDDLING_VALUES * MIDDLING_BYTES, 6 * LargeBlocks.TOGETHER_BYTES);
+    assertThat(figure("heap_held_bytes")).isLessThan(1 << 20);
   }
 
   private Runs write(boolean documentStartsItsFamily, int smallFacts) {
