@@ -57,6 +57,9 @@ So **a read costs about as much as before in all,** and the stops are gone. One 
 
 It fetched 1,290 bytes for a read against 1,580. With 125 GB there were only 5 to 11 pauses, so those rows are rough.
 
+A loop that pulled 6,000 cached claims at random, with no call, took 21.2 to 21.6 µs for each, against 19.8 to 22.8 with objects. Both ran at once, in four windows.
+`bin/rivals` ran three times on each, and gave no verdict: the machine's load was 100 to 200, and windows of one build differed tenfold. Most of its figures were lower with pages, so it needs a quiet machine.
+
 | Later change | Its gain |
 | --- | --- |
 | A hit is walked in the array that it was copied into, and a party that comes again is not copied out | 44 KB allocated against 48. The time, 170 µs against 172, is within the noise |
