@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,6 +36,12 @@ final class LocalRun implements Callable<Integer> {
       names = "--dir",
       description = "Holds the cluster and the results. A store found there is used again.")
   Path dir = Path.of("scratch", "bench");
+
+  @Option(
+      names = "--out",
+      description =
+          "Holds the results, in place of DIR/results. One in memory spares the log's disk.")
+  @Nullable Path out;
 
   @Option(
       names = "--kill",
@@ -70,7 +77,7 @@ final class LocalRun implements Callable<Integer> {
       return 0;
     }
     LocalCluster cluster = store.cluster();
-    RunFolder folder = new RunFolder(dir.resolve("results"));
+    RunFolder folder = new RunFolder(out == null ? dir.resolve("results") : out.toAbsolutePath());
     try (DelayProxy _ = layout.roundTripMs > 0 ? delay(store.nodes()) : null;
         Fleet fleet = new Fleet(cluster, layout, pace.floor)) {
       fleet.start(fleet.nodes());
