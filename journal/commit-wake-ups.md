@@ -84,9 +84,18 @@ A file of 32 MiB held the disk for 12, 12 and 23 ms when it was freed at once. I
 ## What the kernel writes back
 
 These machines leave a written page in memory for ten minutes, not the usual half minute. The six bursts came ten minutes after the checkout and the build.
-A nine-minute run and its warm-up last just over ten, so all the drivers' records then fell due together, on the log's disk. That fits a p99.9 of 37 to 96 ms which no shorter run showed, but those runs were not traced.
+A nine-minute run and its warm-up last just over ten, so all the drivers' records then fell due together on the log's disk, as did the run's copy of the programs, of 210 MB. That fits a p99.9 of 37 to 96 ms which no shorter run showed, but those runs were not traced.
 
-In a small program, writing back 385 MB in 77 files took 0.24 to 0.31 s, during which a log's syncs took up to 68 to 90 ms. `bin/bench run` now syncs the drivers' files, one every 50 ms, for any version that it drives. **That is no gain of Varve's.**
+In a small program, writing back 385 MB in 77 files took 0.24 to 0.31 s, during which a log's syncs took up to 68 to 90 ms. `bin/bench run` now syncs the programs first, and the drivers' files one every 50 ms, for any version that it drives. **That is no gain of Varve's.**
+
+## A stop that is left
+
+Two of three later runs of 40 s each had one stop of about 0.15 s, some 150 s into their writes, with the drivers' records in memory. They had none of this entry's changes. An earlier run's copy of the programs would fit, but it was not traced.
+
+The wrong guess was the writer's table of hints, which grows by 250 MB about then, while the heap takes 0.7 ms to grow by each MB. But [a thread that allocates](experiments/large-arrays/GrowingHeap.java) waited at most 9 ms beside such a growth,
+or beside one of a gigabyte. In a real writer at 1,000 tx/s, the slowest commits of the two seconds in which the heap grew by 450 MB took 17 and 23 ms.
+
+That writer's first five seconds had waits of up to 1.5 s, on four cores with all the other nodes. **So C159 stays open, for a writer that meets its load cold.**
 
 ## What stands in the way
 

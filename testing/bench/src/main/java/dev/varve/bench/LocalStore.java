@@ -32,6 +32,7 @@ final class LocalStore {
     if (install.inheritIO().start().waitFor() != 0) {
       throw new IOException("cannot copy the programs to " + programs);
     }
+    WriteBack.once(programs.resolve("lib"));
     cluster =
         new LocalCluster(programs.resolve("bin/varve"), dir.resolve(floor ? "floor" : "cluster"));
     if (!Files.exists(cluster.dir().resolve("cluster.json"))) {
