@@ -65,6 +65,7 @@ A loop that pulled 6,000 cached claims at random, with no call, took 21.2 to 21.
 | A hit is walked in the array that it was copied into, and a party that comes again is not copied out | 44 KB allocated against 48. The time, 170 µs against 172, is within the noise |
 | A slab fills one of G1's regions, up to a twelfth of the cache | The table above. In a heap of over 2 GiB, a slab of 1 MiB is a small object, and was copied until it was old |
 | Writing is compiled in stages, and the table has fences in place of atomic arrays | 3.6 and 2.8 s of optimizing against 4.5 and 5.0. Before pages it was 2.4 to 2.7 |
+| A hit is a unit of its own, and counts a use by one branch | 3.3 and 3.0 s against 3.4 and 3.3, with a cache of 36 MiB. A cache that becomes full no longer throws away the code of `get` and `join`. Writing and evicting are still compiled again then, in all peers at about the same read |
 
 Wrong guesses:
 

@@ -190,7 +190,9 @@ final class Entries {
   /** For any thread. A race only miscounts. */
   void countUse(int id, long takenBytes) {
     long uses = get(id, USES);
-    if (uses < MOST_USES && takenBytes >= get(id, COUNTS_FROM)) {
+    // Both are negative if it counts. A second branch would first be taken when the cache is full,
+    // and every read's code would then be compiled again.
+    if (((uses - MOST_USES) & (get(id, COUNTS_FROM) - takenBytes - 1)) < 0) {
       set(id, USES, uses + 1);
     }
   }

@@ -7,6 +7,7 @@ import dev.varve.feed.RelayProtocol.Found;
 import dev.varve.feed.RelayProtocol.Want;
 import dev.varve.model.VarveException;
 import dev.varve.runtime.Metrics;
+import dev.varve.runtime.Outlined;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,8 @@ final class PeerCache {
   }
 
   Held get(Key key) {
-    Held held = store.get(key);
+    // Its rare races would otherwise have each caller compiled again.
+    Held held = Outlined.call(() -> store.get(key));
     return held != null ? held : unknown(key);
   }
 
