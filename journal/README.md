@@ -97,6 +97,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | [Memory for reads](read-memory.md) | One bound for large reads, and giant families by slice |
 | [What a cached pull costs](pull-cost.md) | One walk of each entity, measuring on a noisy machine, and pulls and histories of giants |
 | [One walker](one-walker.md) | A pull that needs only layers, what it costs to compile, and rights that judge a family at once |
+| [What is left in the walk](walk-cost.md) | Small savings that were kept, five designs that lost, and the floor of building a claim |
 | [The history of a whole claim](whole-history.md) | Who changed what when components move, and answers that came back empty |
 | [Datalog](datalog.md) | Planning as rows arrive, sieves for common values, and stopping runaway queries |
 | [Reports](reports.md) | One sorter that spills, joins that follow families, four threads, and rules without tables |

@@ -36,6 +36,12 @@ public final class WalkCost implements Function<Boolean, double[]> {
   final long[] entities = new long[READS];
   final long[] ts = new long[READS];
   final PolicyCache policies = new PolicyCache();
+  int at0; Source source; ReadMemory memory;
+  static final String MODE = System.getProperty("chill", "both");
+  static void chill() {
+    if (!MODE.equals("park")) for (int at = 0; at < JUNK.length; at += 8) JUNK[at]++;
+    if (!MODE.equals("junk")) LockSupport.parkNanos(2_000_000);
+  }
   Viewer viewer;
   Db db;
 
@@ -49,7 +55,10 @@ public final class WalkCost implements Function<Boolean, double[]> {
       Schema schema = Schema.BUILT_IN.with(new Frame(in.readBytes()).datoms());
       Map<Key, History> held = new HashMap<>();
       while (in.remaining() > 0) held.put(Key.family(in.readVarLong()), History.unpack(in.readBytes()));
-      ReadMemory memory = new ReadMemory(80 << 20, host);
+      memory = new ReadMemory(80 << 20, host);
+      History[] all = new History[held.size() + 2];
+      held.forEach((k, v) -> all[(int) k.id()] = v);
+      source = new Source() { public History peek(long e) { return all[(int) Ids.family(e)]; } public void fetch(long[] e) { throw new Error(); } public Db db() { return db.asOf(1); } };
       db = new Held(held, schema, memory).value(LOAD.past().lastT(), schema, 1 << 20);
       return;
     }
@@ -66,19 +75,20 @@ public final class WalkCost implements Function<Boolean, double[]> {
 
   /** Each read takes its rights anew, as a request does. */
   Object read(int i) {
+    if (source != null) return Pull.pull(source, db.schema(), ts[i], null, memory, pattern, entities[i]);
     Db then = db.asOf(ts[i]);
     return Pull.pull(viewer == null ? then : policies.rights(db, viewer).filter(then), pattern, entities[i]);
   }
 
   @Override
   public double[] apply(Boolean cold) {
-    int reads = cold ? 60 : READS / 4;
+    int reads = cold ? 20 : READS / 4; int from = cold ? (at0 += 20) : 0;
     long bytes = -THREADS.getCurrentThreadAllocatedBytes();
     long ns = cold ? 0 : -THREADS.getCurrentThreadCpuTime();
     for (int i = 0; i < reads; i++) {
-      for (int at = 0; cold && at < JUNK.length; at += 8) JUNK[at]++;
+      if (cold) chill();
       ns -= cold ? THREADS.getCurrentThreadCpuTime() : 0;
-      sink = read(i * 4);
+      sink = read((from + i) * 4 % READS);
       ns += cold ? THREADS.getCurrentThreadCpuTime() : 0;
     }
     ns += cold ? 0 : THREADS.getCurrentThreadCpuTime();
@@ -129,7 +139,7 @@ public final class WalkCost implements Function<Boolean, double[]> {
       }
     }
     for (boolean cold : new boolean[] {false, true}) {
-      int rounds = cold ? 12 : Integer.getInteger("rounds", 60);
+      int rounds = cold ? Integer.getInteger("cold", 40) : Integer.getInteger("rounds", 60);
       double[][] micros = new double[builds.size()][rounds];
       double[] bytes = new double[builds.size()];
       for (int round = 0; round < rounds; round++) {
@@ -142,7 +152,7 @@ public final class WalkCost implements Function<Boolean, double[]> {
       System.out.print(cold ? "cold" : "hot ");
       for (int i = 0; i < builds.size(); i++) {
         Arrays.sort(micros[i]);
-        System.out.printf(" | %.1f us, %.0f B", micros[i][rounds / 4], bytes[i]);
+        System.out.printf(" | %.1f us, %.0f B", cold ? Arrays.stream(micros[i]).limit(rounds - 3).average().orElse(0) : micros[i][rounds / 4], bytes[i]);
       }
       System.out.println();
     }
@@ -195,7 +205,7 @@ public final class WalkCost implements Function<Boolean, double[]> {
     public java.util.concurrent.CompletableFuture<Unit> load(Collection<Key> keys, long t, BiPredicate<Key, History> taker) { throw new UnsupportedOperationException(); }
     public java.util.concurrent.CompletableFuture<Long> tAt(long micros, long t, Collection<Key> keys) { throw new UnsupportedOperationException(); }
     public boolean prefersWhole(long family) { throw new UnsupportedOperationException(); }
-    public java.util.concurrent.CompletableFuture<Map<Field, List<Datom>>> values(List<Field> fields, int[] soon, long t) { throw new UnsupportedOperationException(); }
+    public java.util.concurrent.CompletableFuture<Map<Field, List<Datom>>> values(List<Field> fields, long t) { throw new UnsupportedOperationException(); }
     public Sieve sieve(Key value, long t, int candidates) { throw new UnsupportedOperationException(); }
     public long estimate(Scan scan, Key key, long t) { throw new UnsupportedOperationException(); }
     public TieredDb tiered(long t) { throw new UnsupportedOperationException(); }
