@@ -62,7 +62,7 @@ Even the barest prototype, which knew the pattern and counted no memory, took 0.
 
 The walk, the lists and histories were about 150 KB of the 1,500 that the optimizing compiler made in a driver's first two minutes. Their compiling was left alone.
 
-[A new peer's first reads](experiments/walk-cost/FirstReads.java) took 34 to 43 ms for a pull, 9 to 12 for a history and 7 to 8 for a query. Connecting took 510 to 610 ms on the same thread, and the process 2.3 to 2.6 s by its thousandth pull. So [the start](peer-start.md) is what counts, and it is unchanged.
+[A new peer's first reads](experiments/walk-cost/FirstReads.java) took 34 to 43 ms for a pull, 9 to 12 for a history and 7 to 8 for a query. Most of its numbers name no claim, so that leaves out the walk itself. Connecting took 510 to 610 ms on the same thread, and the process 2.3 to 2.6 s by its thousandth pull. So [the start](peer-start.md) is what counts, and it is unchanged.
 
 ## The fixes after 0.7.0
 
