@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Database;
 import dev.varve.api.Query;
+import dev.varve.feed.Timed;
 import dev.varve.model.Keyword;
+import dev.varve.simhost.SimHost;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
@@ -15,6 +17,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -67,6 +70,29 @@ class CrowdTest {
               .as("the time of a few copies on this link")
               .isLessThan(Duration.ofSeconds(3));
           stage.network.limit("p1", Integer.MAX_VALUE);
+        });
+  }
+
+  @Test
+  void aReadThatIsNearItsLimitDoesNotWaitForAYoungerOne() {
+    Stage.play(
+        1,
+        () -> Setup.plain(1),
+        stage -> {
+          stage.trial.write("p3", Claims.setReserve(1, 7));
+          Database other = stage.rig.client("p3").peer().db();
+          Object id = stage.world.await(stage.rig.host("p3").spawn(() -> idOf(other, 1)));
+          stage.world.runFor(Duration.ofSeconds(1));
+          Database db = stage.restart("p1").peer().db();
+          SimHost peer = stage.rig.host("p1");
+          try (var _ = stage.network.hold(Stage.from("p1", Timed.READ.name()))) {
+            // The first read spends the relays' share of its time on the claim's number.
+            var older = peer.spawn(() -> Objects.requireNonNull(db.pull(PATTERN, Claims.claim(1))));
+            stage.world.runFor(Duration.ofMillis(2800));
+            var younger = peer.spawn(() -> Objects.requireNonNull(db.pull(PATTERN, id)));
+            assertThat(stage.world.await(older).values()).containsExactly(7L);
+            assertThat(stage.world.await(younger).values()).containsExactly(7L);
+          }
         });
   }
 

@@ -25,6 +25,7 @@ import dev.varve.model.Schema;
 import dev.varve.model.VarveException;
 import dev.varve.peer.relayed.Fetcher.Fetched;
 import dev.varve.peer.relayed.PeerCache.Held;
+import dev.varve.runtime.Deadline;
 import dev.varve.runtime.Host;
 import dev.varve.runtime.Unit;
 import dev.varve.runtime.flow.FifoCache;
@@ -55,6 +56,8 @@ public final class RelayedDb implements Backend {
 
   /** An estimate's scan is kept with it, and counts as one more for so many bytes of its values. */
   private static final int BYTES_PER_ESTIMATE = 1024;
+
+  private static final long LONGEST_JOIN_NS = Duration.ofMinutes(1).toNanos();
 
   private static final int LONG_LIST = 512;
 
@@ -173,16 +176,17 @@ public final class RelayedDb implements Backend {
         Held other = shared.get(i);
         held = other.coversT() > held.coversT() && other.key().equals(key) ? other : held;
       }
-      CompletableFuture<List<Held>> own = held.coversT() < t ? new CompletableFuture<>() : null;
+      CompletableFuture<List<Held>> own =
+          held.coversT() < t && patienceNs() > 0 ? new CompletableFuture<>() : null;
       CompletableFuture<List<Held>> other = own == null ? null : underWay.putIfAbsent(key, own);
       if (other != null) {
-        List<Held> brought = host.await(other);
+        List<Held> brought = join(other);
         shared = brought.isEmpty() ? shared : brought;
         continue;
       }
       Fetched fetched = null;
       try {
-        if (own != null || micros != Position.NEVER) {
+        if (held.coversT() < t || micros != Position.NEVER) {
           fetched = fetcher.fetch(held, holderWillDo, t, micros, judged);
         } else {
           fetched = new Fetched(t, shared.isEmpty() ? List.of(held) : before(held, shared));
@@ -195,6 +199,19 @@ public final class RelayedDb implements Backend {
         }
       }
     }
+  }
+
+  /** A read that the relays have had their share of must be free to go to storage by itself. */
+  private long patienceNs() {
+    Deadline deadline = host.deadline();
+    return deadline == null
+        ? Long.MAX_VALUE
+        : deadline.leftNs(host.nowNs()) - deadline.limitNs() / 5 * 2;
+  }
+
+  private List<Held> join(CompletableFuture<List<Held>> other) {
+    host.awaitAtMost(Duration.ofNanos(Math.clamp(patienceNs(), 1, LONGEST_JOIN_NS)), other);
+    return other.getNow(List.of());
   }
 
   private static List<Held> before(Held first, List<Held> rest) {
@@ -301,7 +318,7 @@ public final class RelayedDb implements Backend {
     CompletableFuture<List<Held>> own = new CompletableFuture<>();
     CompletableFuture<List<Held>> other = batchesUnderWay.putIfAbsent(first, own);
     if (other != null) {
-      return host.await(other);
+      return patienceNs() > 0 ? join(other) : fetcher.fetchAhead(missing, t);
     }
     List<Held> brought = List.of();
     try {
