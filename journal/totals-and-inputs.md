@@ -71,7 +71,10 @@ A branch's number is now its own in any function, but for the digits of `round`,
 | Stop beside any variable of `:with` | A filter on a many-valued attribute hid the way to the covers |
 | One source for both checks | A wider source let another aggregate's rows multiply a fee |
 
-Inside a rule of several bodies there is still one source, the widest. So another aggregate that varies with a variable which that rule hides counts the fee for each of its values.
+A rule of several bodies gives one source, the widest. That let another aggregate multiply a rate (W408), so beside one the rule is used a second time, for the narrowest.
+The search also ends at whatever has one value for what is counted, since any other way to that is a filter (W407).
+
+A constant in a branch that reads the tags itself still counts once (W413). It has the shape of "1 if any payment is large", which a refusal would break.
 
 To watch every variable was rejected without a trial, since any filter with two matches would refuse a right total, and advise a wrong one.
 

@@ -83,6 +83,7 @@ class TotalsTest {
        [(share ?c ?k ?x) [?c :claim/paid ?r] [(* ?r ?k) ?x]]
        [(double ?c ?x) [?c :claim/status :open] (share ?c 2 ?x)]
        [(double ?c ?x) [?c :claim/status :closed] (share ?c 2 ?x)]
+       [(marked ?c ?s) [?c :claim/covers ?v] [?o :claim/covers ?v] [?o :claim/status ?s]]
        [(same ?x ?y) [(identity ?x) ?y]]]
       """;
 
@@ -347,6 +348,10 @@ class TotalsTest {
             List.of(
                 table + "[[?t# ?k#]]]",
                 table + "[[?j# ?k#]]] [(= ?j# ?t#)]",
+                "[(ground %1$dM) ?lo#] [(ground %2$dM) ?hi#] "
+                    + branches
+                        .replace("(or ", "(or-join [?t# ?lo# ?hi# ?k#] ")
+                        .formatted("[(ground ?lo#) ?k#]", "[(identity ?hi#) ?k#]"),
                 branches.formatted("[(ground %1$dM) ?k#]", "[(ground %2$dM) ?k#]")));
     boolean isRate = random.nextBoolean();
     String amount =
@@ -410,6 +415,70 @@ class TotalsTest {
         [(ground [1 2]) [?i ...]] [?c :claim/number ?n] [(>= ?i 0)] [?any :claim/number] [(!= ?any ?c)]\
         """;
     assertThat(ask("(sum ?x)", "?p", signed)).isEqualTo("" + parts * 2 * last);
+  }
+
+  /** A claim has one status, so no other way to it can pick a second rate. */
+  @Test
+  void aFilterThatSharesTheOnePickerIsNotCounted() {
+    allEqual = true;
+    for (int seed = 1; seed <= 5; seed++) {
+      start(seed);
+      for (String filter :
+          List.of(
+              "[?c :claim/status ?s] (marked ?c ?s)",
+              "[?c :claim/stage ?e] [?e :db/ident ?s] (marked ?c ?s)",
+              "[?c :claim/status ?s] [?o :claim/status ?s] [?o :claim/paid ?q] [?c :claim/paid ?q]",
+              "[?c :claim/stage ?e] [?e :db/ident ?s] "
+                  + "(or (marked ?c ?s) (and (marked ?c ?s) [?c :claim/after]))")) {
+        String where = filter + " [$fees ?s ?k] [?c :claim/reserve ?r] [(* ?r ?k) ?x]";
+        assertThat(ask("(sum ?x)", "?c", where)).as(filter).isEqualTo("" + 100 * claims.size());
+      }
+    }
+  }
+
+  @Test
+  void aRefusalSaysHowNotToCountWhatARuleHides() {
+    allEqual = true;
+    start(1);
+    String where =
+        """
+        [?c :claim/marks ?t] (tag ?c ?t) [(ground [["fire" 1] ["theft" 2] ["hail" 3]]) [[?t ?k]]]
+        [?c :claim/paid ?r] [(* ?r ?k) ?x]\
+        """;
+    claims.forEach(claim ->
+        desk.transact(
+            "[{:claim/number %d :claim/covers [{:db/id \"v\" :cover/tag \"%s\"}]}]"
+                .formatted(claim.number, claim.covers.getFirst())));
+    Matcher fewer =
+        Pattern.compile("a rule's matches, use :with ([ ?\\w]+)")
+            .matcher(ask("(sum ?x)", "?c", where));
+    assertThat(fewer.find()).isTrue();
+    long rates =
+        claims.stream().flatMap(c -> c.tags().stream()).mapToLong(t -> PERILS.indexOf(t) + 1).sum();
+    assertThat(ask("(sum ?x)", fewer.group(1), where)).isEqualTo("" + last * rates);
+  }
+
+  /** The rate may be for each cover that the branch hides, but one claim's amount is one. */
+  @Test
+  void anotherAggregateDoesNotMultiplyARateInABranch() {
+    allEqual = true;
+    start(1);
+    desk.transact(
+        """
+        [{:claim/number 99 :claim/paid 10M :claim/marks ["ice"]
+          :claim/covers [{:db/id "a" :cover/tag "ice" :peril/name "a"}
+                         {:db/id "b" :cover/tag "ice" :peril/name "b"}]}]
+        """);
+    String where =
+        """
+        (or-join [?c ?name ?x]
+          (and [?c :claim/marks ?t] [?c :claim/covers ?v] [?v :cover/tag ?t] [?v :peril/name ?name]
+               [?c :claim/paid ?r] [(ground [["ice" 2]]) [[?t ?k]]] [(* ?r ?k) ?x])
+          (and [?c :claim/number 1] [?c :claim/paid ?x] [(ground "none") ?name]))
+        """;
+    String find = "(sum ?x) (count-distinct ?name)";
+    assertThat(ask(find, "?c", where)).contains("would count one value several times");
+    assertThat(ask(find, "?c", where + "[(!= ?name \"b\")]")).isEqualTo("30 2");
   }
 
   private void check() {

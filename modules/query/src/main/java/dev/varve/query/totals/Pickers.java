@@ -43,8 +43,39 @@ final class Pickers {
     if (frame.pickers.isEmpty()) {
       return Set.of();
     }
-    Set<Term.Variable> all = leadingTo(frame, frame.pickers, one -> isSettled(frame, one));
+    Set<Term> fixed = fixed(frame);
+    Set<Term.Variable> all =
+        leadingTo(frame, frame.pickers, one -> fixed.contains(one) || isSettled(frame, one));
     all.addAll(joining(frame, frame.pickers));
+    all.removeIf(one -> fixed.contains(one) && !trace.isCounted(frame, one));
+    return all;
+  }
+
+  /**
+   * Returns what is counted, and what has one value for that. Any other way to them is a filter.
+   */
+  private Set<Term> fixed(Frame frame) {
+    Set<Term> all = decidedBy(frame, one -> trace.isCounted(frame, one));
+    all.removeAll(decidedBy(frame, unused -> false));
+    return all;
+  }
+
+  private Set<Term> decidedBy(Frame frame, Predicate<Term> isFirst) {
+    Set<Term> all = new LinkedHashSet<>();
+    Predicate<Term> isKnown = one -> all.contains(one) || isSingle(frame, one);
+    for (int known = -1; known < all.size(); ) {
+      known = all.size();
+      for (Clause clause : frame.written.clauses()) {
+        query.context().budget().work(frame.clauses.size());
+        for (Term term : Frame.termsOf(clause)) {
+          if (term instanceof Term.Variable one
+              && !all.contains(one)
+              && (isFirst.test(one) || isDecided(frame, one, isKnown))) {
+            all.add(one);
+          }
+        }
+      }
+    }
     return all;
   }
 
@@ -62,9 +93,11 @@ final class Pickers {
       }
     }
     links.replaceAll(link -> link.stream().filter(one -> mayJoin(frame, one)).toList());
+    Set<Term> fixed = fixed(frame);
     Predicate<Term> isEnd =
         one ->
-            trace.isCounted(frame, one)
+            fixed.contains(one)
+                || trace.isCounted(frame, one)
                 || (frame.caller != null
                     && !some.contains(one)
                     && frame.written.head().contains(one));
@@ -98,9 +131,13 @@ final class Pickers {
   }
 
   private boolean mayJoin(Frame frame, Term term) {
-    return term instanceof Term.Variable variable
-        && !(frame.caller == null && query.singles().get(variable.slot()))
-        && !Trace.isTaken(frame, term);
+    return term instanceof Term.Variable && !isSingle(frame, term) && !Trace.isTaken(frame, term);
+  }
+
+  private boolean isSingle(Frame frame, Term term) {
+    return frame.caller == null
+        && term instanceof Term.Variable variable
+        && query.singles().get(variable.slot());
   }
 
   private boolean isRoot(Frame frame, Term one) {

@@ -21,6 +21,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,10 @@ public final class Totals {
   private final List<Watch> watches = new ArrayList<>();
   private final Map<Object, Consumer<List<Object>>> givenRows = new HashMap<>();
   private final Map<Find.Aggregated, Trace> lacking = new LinkedHashMap<>();
+
+  /** A use gives one source, so a rule whose narrowest is another is used twice. */
+  private final List<Clause> secondUses = new ArrayList<>();
+
   private Body body;
 
   public Totals(Query query, Body body) {
@@ -88,7 +93,10 @@ public final class Totals {
 
   /** Returns the body to run, whose rules also give the sources of their values. */
   public Body body() {
-    return body;
+    return new Body(
+        body.head(),
+        Stream.concat(body.clauses().stream(), secondUses.stream()).toList(),
+        body.variables());
   }
 
   public List<Watch> watches() {
@@ -127,9 +135,12 @@ public final class Totals {
     if (ofDistinct && !query.aggregatesSeveral()) {
       return;
     }
-    Trace ofFacts = new Trace(query, body, total, ofDistinct, false);
-    Trace trace = ofFacts.isStored() ? ofFacts : new Trace(query, body, total, ofDistinct, true);
-    body = trace.body();
+    Trace trace = Trace.of(query, body, total, ofDistinct);
+    Trace narrowest = trace.isWidened && query.aggregatesSeveral() ? trace.narrowest() : trace;
+    body = new Body(body.head(), trace.body().clauses(), narrowest.body().variables());
+    if (!narrowest.equals(trace)) {
+      secondUses.addAll(narrowest.newUses());
+    }
     BitSet head = Term.slots(query.find().variables());
     if (!ofDistinct) {
       trace.givenRows.forEach(
@@ -141,7 +152,7 @@ public final class Totals {
       trace.doubted.forEach(one -> widest.set(one.slot()));
       watch(head, widest, loses(total, remedy(List.of(trace))));
     }
-    BitSet source = Term.slots(trace.source());
+    BitSet source = Term.slots(narrowest.source());
     source.or(Term.slots(query.groups()));
     source.set(total.variable().slot());
     String repeats = total.text() + " would count one value several times";
@@ -201,10 +212,12 @@ public final class Totals {
         List<String> further =
             with.stream().filter(one -> !fewer.contains(one) && !pickers.contains(one)).toList();
         fewer.addAll(pickers);
-        if (!further.isEmpty()) {
+        if (!further.isEmpty() || trace.hidesPicker) {
           readings.add(
               "not to count it for each of %s, use :with %s"
-                  .formatted(String.join(" ", further), String.join(" ", fewer)));
+                  .formatted(
+                      further.isEmpty() ? "a rule's matches" : String.join(" ", further),
+                      String.join(" ", fewer)));
         }
       } else if (trace.isUnowned && named.size() > 1) {
         readings.add(

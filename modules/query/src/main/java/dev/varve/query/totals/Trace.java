@@ -110,10 +110,14 @@ final class Trace {
   /** Whether a recursion gives a value of its own to each of its results. */
   boolean recurs;
 
+  /** Whether the source that a rule gives also has what the value only may count for. */
+  boolean isWidened;
+
   private final Totals.Query query;
   private final Find.Aggregated total;
   private final boolean ofDistinct;
   private final boolean picks;
+  private final boolean doubts;
   private final Pickers pickers;
   private final Frame top;
   private final Origin origin;
@@ -126,8 +130,16 @@ final class Trace {
    * Follows the value.
    *
    * @param picks whether it may have no fact behind it, and so counts once for whatever picks it
+   * @param doubts whether to look for all that a fee or a rate may count for
    */
-  Trace(Totals.Query query, Body body, Find.Aggregated total, boolean ofDistinct, boolean picks) {
+  private Trace(
+      Totals.Query query,
+      Body body,
+      Find.Aggregated total,
+      boolean ofDistinct,
+      boolean picks,
+      boolean doubts) {
+    this.doubts = doubts;
     this.query = query;
     this.total = total;
     this.ofDistinct = ofDistinct;
@@ -145,6 +157,24 @@ final class Trace {
     top.source.retainAll(sure);
     doubted.removeIf(one -> top.source.contains(one) || query.isApart(one));
     hidesPicker |= !doubted.stream().allMatch(this::isNamed);
+  }
+
+  static Trace of(Totals.Query query, Body body, Find.Aggregated total, boolean ofDistinct) {
+    Trace ofFacts = new Trace(query, body, total, ofDistinct, false, true);
+    return ofFacts.isStored() ? ofFacts : new Trace(query, body, total, ofDistinct, true, true);
+  }
+
+  /** Follows the same text to its narrowest source. Its new variables come after this one's. */
+  Trace narrowest() {
+    Body same = new Body(top.written.head(), top.written.clauses(), body().variables());
+    return new Trace(query, same, total, ofDistinct, picks, false);
+  }
+
+  /** Returns the uses of rules that were made to give a source. */
+  List<Clause> newUses() {
+    return top.clauses.stream()
+        .filter(one -> one instanceof Clause.Use && !top.written.clauses().contains(one))
+        .toList();
   }
 
   boolean isStored() {
@@ -351,10 +381,13 @@ final class Trace {
     boolean hasNumber = false;
     for (Term arg : call.args().subList(first, call.args().size())) {
       Origin own = follow(frame, arg, inner);
-      hasNumber |= !own.stored() && mayBeOwnNumber(frame, arg);
+      hasNumber |=
+          !own.stored()
+              && mayBeOwnNumber(frame, arg)
+              && (call.args().size() > 1 || isStated(frame.outermost(arg)));
       found = found.and(own);
     }
-    if (hasNumber && call.args().size() > 1 && !OF_ONE_AMOUNT.contains(call.function().name())) {
+    if (hasNumber && !OF_ONE_AMOUNT.contains(call.function().name())) {
       frame.own();
     }
     if (Objects.requireNonNull(call.binding()).isSingle()) {
@@ -381,6 +414,17 @@ final class Trace {
     }
   }
 
+  /** Tells whether a value is a constant or an argument, and so is computed from no fact. */
+  private boolean isStated(Frame.Found found) {
+    return !(found.term() instanceof Term.Variable value)
+        || (found.isInQuery() && query.arguments().stream().anyMatch(row -> row.contains(value)))
+        || found.frame().written.clauses().stream()
+            .anyMatch(clause ->
+                clause instanceof Clause.Call call
+                    && call.binds().get(value.slot())
+                    && call.args().stream().allMatch(Term.Constant.class::isInstance));
+  }
+
   /** A word, such as a unit, is none. Nor is a value that the caller has from a fact. */
   private boolean mayBeOwnNumber(Frame frame, Term arg) {
     Frame.Found found = frame.outermost(arg);
@@ -394,7 +438,7 @@ final class Trace {
    * others decide.
    */
   private List<Term.Variable> pickersOf(Frame frame) {
-    Set<Term.Variable> all = pickers.of(frame);
+    Set<Term.Variable> all = doubts ? pickers.of(frame) : Set.of();
     for (Term.Variable one : all) {
       boolean isOpen = !pickers.isSettled(frame, one) && !isTaken(frame, one);
       for (int i = 0; isOpen && i < frame.written.clauses().size(); i++) {
@@ -686,7 +730,9 @@ final class Trace {
         }
         found = orAnyMatch(inner, found);
       }
+      int sure = inner.source.size();
       pickersOf(inner).stream().filter(one -> !body.head().contains(one)).forEach(inner::keep);
+      isWidened |= inner.source.size() > sure;
       branches.add(new Branch(inner, found));
     }
     return List.copyOf(known == null ? branches : known);
