@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,7 @@ final class Choices {
   /** What looks like a blank, a quote or nothing, but is part of a word to PostgreSQL. */
   private static final Pattern UNSEEN = Pattern.compile("[\\p{Z}\\p{Cf}\\p{Pi}\\p{Pf}„`]");
 
-  private static final Pattern QUOTES = Pattern.compile("['\"]|/\\*");
+  private static final Pattern QUOTES = Pattern.compile("['\"]|/\\*|\\$(?:\\p{L}\\w*+)?\\$");
 
   /** Such a name was meant to choose a basis, even if no setting has it. */
   private static final Pattern OF_BASIS =
@@ -53,9 +54,16 @@ final class Choices {
     if (isLocal && isInBlock) {
       local.add(setting);
       awaitsQuery = true;
+    } else if (isLocal) {
+      addFaulty(setting, isReset);
     } else {
       lasting.put(setting, isReset);
     }
+  }
+
+  /** A reset that could never have run does not take back an earlier choice. */
+  private void addFaulty(Setting setting, boolean isReset) {
+    lasting.merge(setting, isReset, Boolean::logicalAnd);
   }
 
   void begin() {
@@ -74,11 +82,16 @@ final class Choices {
   void read(String text) {
     String plain = UNSEEN.matcher(text).replaceAll(" ");
     try {
-      read(Lexer.tokens(plain), true);
+      List<Token> tokens = Lexer.tokens(plain);
+      if (IntStream.range(1, tokens.size()).noneMatch(i -> endsInWord(tokens, i))) {
+        read(tokens, true);
+        return;
+      }
     } catch (SqlException _) {
-      // A stray quote turns the statements after it into texts.
-      read(Lexer.soundTokens(QUOTES.matcher(plain).replaceAll(" ")), false);
+      // It has a stray quote too.
     }
+    // A stray quote turns the statements after it into texts.
+    read(Lexer.soundTokens(QUOTES.matcher(plain).replaceAll(" ")), false);
   }
 
   private void read(List<Token> all, boolean isSound) {
@@ -107,6 +120,15 @@ final class Choices {
     }
   }
 
+  /**
+   * Two stray quotes balance, but the text that the first ends runs into a word, as O'Brien does.
+   */
+  private static boolean endsInWord(List<Token> tokens, int at) {
+    Token text = tokens.get(at - 1);
+    Token word = tokens.get(at);
+    return text.kind() == Kind.STRING && word.kind() == Kind.WORD && text.end() == word.start();
+  }
+
   private void readUndoing(Tokens in) {
     if (in.takes("reset", "all") || in.takes("discard", "all")) {
       Setting.OF_BASIS.forEach(setting -> add(setting, false, true));
@@ -132,7 +154,11 @@ final class Choices {
     if (setting != null) {
       add(setting, isLocal, isReset || in.word(hasDot ? 4 : 2).equals("default"));
     } else if (OF_BASIS.matcher(name).matches()) {
-      add(Setting.AS_OF, isLocal, isReset);
+      if (isReset) {
+        addFaulty(Setting.AS_OF, true);
+      } else {
+        add(Setting.AS_OF, isLocal, false);
+      }
     }
   }
 
