@@ -34,10 +34,18 @@ final class ImportInput implements Closeable {
 
     @Override
     public int read(byte[] to, int start, int most) throws IOException {
-      boolean waits = in.available() == 0;
-      int count = in.read(to, start, most);
-      lastNs = waits && count > 0 ? OptionalLong.of(System.nanoTime()) : lastNs;
-      return count;
+      Wait wait = new Wait(System::nanoTime);
+      if (in.available() > 0) {
+        return in.read(to, start, most);
+      }
+      Thread watcher = Thread.startVirtualThread(wait::watch);
+      try {
+        int count = in.read(to, start, most);
+        lastNs = count > 0 ? OptionalLong.of(wait.look()) : lastNs;
+        return count;
+      } finally {
+        watcher.interrupt();
+      }
     }
   }
 
