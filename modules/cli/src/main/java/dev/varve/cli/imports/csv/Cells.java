@@ -39,8 +39,7 @@ final class Cells {
 
   private static final Set<String> NULLS = Set.of("NULL", "null", "\\N");
   private static final Pattern ROUNDED =
-      Pattern.compile(
-          "\\s*-?\\d(?:(?:[.,]\\d+)?[Ee]\\+\\d{2,3}|\\.\\d+[Ee](?:1[5-9]|[2-9]\\d))\\s*");
+      Pattern.compile("\\s*-?\\d(?:(?:[.,]\\d+)?[Ee]\\+\\d{2,3}|[.,]\\d+[Ee][1-9]\\d)\\s*");
   private static final Pattern THOUSANDS = Pattern.compile("\\s*[+-]?[1-9]\\d{0,2}\\.\\d{3}\\s*");
   private static final Pattern WHOLE = Pattern.compile("[+-]?\\d+");
   private static final Pattern DECIMAL = Pattern.compile("[+-]?(?:\\d+(?:[.,]\\d+)?|[.,]\\d+)");
@@ -129,7 +128,7 @@ final class Cells {
   }
 
   static boolean isRounded(String cell) {
-    return (cell.indexOf('+') > 0 || cell.indexOf('.') > 0) && ROUNDED.matcher(cell).matches();
+    return (cell.indexOf('E') > 0 || cell.indexOf('e') > 0) && ROUNDED.matcher(cell).matches();
   }
 
   static boolean mayHaveThousands(String cell) {

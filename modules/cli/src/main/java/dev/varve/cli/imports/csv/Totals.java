@@ -122,8 +122,8 @@ final class Totals {
       boolean isTelling = isTelling(i);
       boolean isBare = terms[i] > 2 && labels(row) <= 1;
       // A word among numbered keys is unlike them, whatever other texts its row has.
-      boolean isStranger =
-          isFirstWord && Math.abs(values[i]) > SMALL_COUNT && lacksKey(row, above) && hasOnlySums();
+      boolean isWord = isFirstWord && Math.abs(values[i]) > SMALL_COUNT && lacksKey(row, above);
+      boolean isStranger = isWord && hasOnlySums();
       if (!isNamed
           && ((isStranger && terms[i] > 2)
               || (lacksKey ? terms[i] > 1 : isBare && (hasNewGap || (isTelling && hasGap(row)))))) {
@@ -132,7 +132,7 @@ final class Totals {
       boolean isUnlike =
           hasNewGap
               ? isTelling || hasOnlySums()
-              : !isNamed && (isTelling || (isBare && hasOnlySums()));
+              : !isNamed && (isTelling || (isBare && hasOnlySums()) || (isWord && terms[i] > 2));
       if (terms[i] > 1
           ? (rows > 2 && isUnlike) || (!isNamed && (isTelling || isStranger))
           : rows == 1 && lacksKey && hasOnlyNumbers(row)) {

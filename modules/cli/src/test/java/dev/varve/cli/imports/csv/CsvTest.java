@@ -177,12 +177,16 @@ class CsvTest {
           name,note,long¶a,x,51¶b,x,62¶c,x,73¶Sum,all,186 ! {}           ! 5 ! row of totals
           name,note,long¶C-1,x,100¶C-2,y,200¶C-3,y,400¶Grand Total,All,700 ! {} ! 5 ! row of totals
           name,note,long¶C-1,x,100¶C-2,y,200¶C-3,y,400¶Sum,All,700¶C-4,x,1 ! {} ! 5 ! row of totals
+          name,note,long,bigdec¶C-1,x,2024,100¶C-2,y,2024,200¶C-3,y,2024,400¶Sum,All,2024,700 ! {} ! 5 ! row of totals
+          name,note,long,bigdec¶C-1,x,9,100¶C-2,y,9,200¶C-3,y,9,400¶MISC,x,9,700¶C-4,x,9,1 ! {} ! 0 !
           name,note,long¶C-1,x,100¶C-2,y,200¶Sum,All,300 ! {}            ! 4 ! row of totals
           name,bigdec¶north,1200.50¶south,317.25¶Total,1517.75 ! {}      ! 4 ! row of totals
           name,bigdec¶C-1,1200.50¶C-2,317.25¶C-3,1517.75 ! {}            ! 0 !
           name,note,long¶u1,x,1¶u2,x,1¶u3,x,1¶ann,x,3 ! {}               ! 0 !
           name,note,long¶u1,x,100¶u2,x,100¶ann,x,200¶bob,x,100 ! {}      ! 0 !
           name,long¶4.001234567890123E16,1           ! {}                ! 2 ! has dropped
+          name,long¶4.00123E12,1                     ! {}                ! 2 ! has dropped
+          name,long¶"4,00123E16",1                   ! {}                ! 2 ! has dropped
           name,long¶1.5E3,1¶2E16,2                   ! {}                ! 0 !
           note→string¶"As is"→"As was"¶none→none     ! {}                ! 2 ! part of the text
           note→string¶"Ann Lee"→"St Ives"¶Bob→Hull   ! {'null': ''}      ! 0 !
