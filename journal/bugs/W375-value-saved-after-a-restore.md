@@ -23,7 +23,7 @@ While no value of a subject is saved, nothing knows that it had a key, and it ca
 
 ## Cost
 
-Each sealed value is read and opened once more, in batches of about 1,000, by a process that seals or searches. Such a process also reads the new values of every `bytes` attribute. A sweep no longer reads a day's values.
+Each sealed value is read and opened once more, in batches of about 1,000, by a process that seals or searches. Such a process also reads the new values of every `bytes` attribute, [when it compares](C439-documents-stop-sealing.md). A sweep no longer reads a day's values.
 
 [A program](../experiments/erasure/README.md) sealed 3,000 new people, and searched after each hundred. It ran twice on each version, on three cores of an overloaded machine.
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
+import dev.varve.api.Fact;
 import dev.varve.model.Bytes;
 import dev.varve.model.VarveException;
 import dev.varve.node.Embedded;
@@ -287,13 +288,76 @@ class SealFaultsTest {
     add("Bo");
     // A value that the store has yet to be compared with could be any text of its length.
     erasures.sweep();
-    postgres.admin(
-        "UPDATE varve_seal.keys SET wrapped = set_bit(wrapped, 400, 1 - get_bit(wrapped, 400)) WHERE subject = '%s'"
-            .formatted(ann));
+    damageKeyOf(ann);
     fails(UNAVAILABLE, "lost the key of " + ann, () -> seal.find(varve.db(), "party/name", "Ann"));
     assertThat(seal.find(varve.db(), "party/name", "Bo")).hasSize(1);
     varve.transact(List.of(List.of("db/retractEntity", List.of("party/person", ann))));
     assertThat(seal.find(varve.db(), "party/name", "Ann")).hasSize(1);
+  }
+
+  @Test
+  void aKeyThatIsDamagedBeforeASweepStopsFindsOfItsValueToo() throws Exception {
+    UUID ann = add("Ann");
+    add("Ann");
+    damageKeyOf(ann);
+    fails(UNAVAILABLE, "lost the key of " + ann, () -> seal.find(varve.db(), "party/name", "Ann"));
+    assertThat(seal.find(varve.db(), "party/name", "Bo".repeat(16))).isEmpty();
+    varve.transact(List.of(List.of("db/retractEntity", List.of("party/person", ann))));
+    assertThat(seal.find(varve.db(), "party/name", "Ann")).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "C440: nothing tells such a value from one that was sealed before a restore",
+      withExceptions = VarveException.class)
+  void aKeyThatIsDamagedBeforeASweepStopsNoFindOfAnotherText() throws Exception {
+    UUID ann = add("Ann");
+    add("Bo");
+    damageKeyOf(ann);
+    assertThat(seal.find(varve.db(), "party/name", "Bo")).hasSize(1);
+  }
+
+  private void damageKeyOf(UUID subject) throws Exception {
+    postgres.admin(
+        "UPDATE varve_seal.keys SET wrapped = set_bit(wrapped, 400, 1 - get_bit(wrapped, 400)) WHERE subject = '%s'"
+            .formatted(subject));
+  }
+
+  @Test
+  void documentsAreReadOnlyToCompareAndByOneProcess() {
+    UUID ann = add("Ann");
+    for (int i = 0; i < 6; i++) {
+      varve.transact(List.of(Map.of("party/address", Bytes.copyOf(new byte[1_000_000]))));
+    }
+    AtomicInteger read = new AtomicInteger();
+    Connection counted = countingDocuments(Connection.class, varve, read);
+    new Seal(counted, keys, MASTER).seal(ann, "party/name", "Anna");
+    assertThat(new Seal(counted, keys, MASTER).find(varve.db(), "party/name", "Ann")).hasSize(1);
+    assertThat(read).hasValue(0);
+
+    new Seal(counted, keys, MASTER).seal(UUID.randomUUID(), "party/name", "Bo");
+    assertThat(read.getAndSet(0)).isPositive();
+    new Seal(counted, keys, MASTER).seal(UUID.randomUUID(), "party/name", "Cy");
+    assertThat(read).hasValue(0);
+  }
+
+  private static <T> T countingDocuments(Class<T> type, Object target, AtomicInteger read) {
+    return SealedStores.watched(
+        type,
+        target,
+        (method, call) -> {
+          Object result = call.call();
+          if (method.equals("datoms")) {
+            for (Object fact : (Iterable<?>) call.call()) {
+              if (((Fact) fact).v() instanceof Bytes bytes && bytes.length() == 1_000_000) {
+                read.incrementAndGet();
+              }
+            }
+          }
+          return result instanceof Database
+              ? countingDocuments(Database.class, result, read)
+              : result;
+        });
   }
 
   @Test

@@ -7,6 +7,8 @@ import dev.varve.api.Basis;
 import dev.varve.api.Bookmark;
 import dev.varve.api.Connection;
 import dev.varve.api.Database;
+import dev.varve.api.Fact;
+import dev.varve.model.Bytes;
 import dev.varve.model.DatabaseInfo;
 import dev.varve.model.ErrorCode;
 import dev.varve.model.VarveException;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -43,7 +46,7 @@ final class Inventory {
   /** A call compares first if more transactions than this have not been compared. */
   private static final long MOST_TRANSACTIONS = 10_000;
 
-  /** Or more values, of which a search may have to fetch each one's key. */
+  /** Or more values of one attribute, of which a search may have to fetch each one's key. */
   private static final int MOST_VALUES = 1_000;
 
   private static final int MOST_VALUES_OF_A_SEARCH = 10;
@@ -84,25 +87,30 @@ final class Inventory {
 
     /** Ends the attempt unless a subject that has no row has no value either. */
     void requireNew(Settings settings, UUID subject) {
-      if (values(settings, MOST_VALUES).stream().anyMatch(it -> it.subject().equals(subject))) {
+      if (!settings.isWhole()
+          || SealedValues.attributes(varve.db()).stream()
+              .flatMap(attribute -> values(settings, attribute, MOST_VALUES).stream())
+              .anyMatch(it -> it.subject().equals(subject))) {
         throw new NotWhole();
       }
     }
 
     /** Ends the attempt if there is much to compare, so that no search is left with it all. */
-    void keepUp(Settings settings) {
+    void keepUp(Settings settings, int attribute) {
       if (isFirst && settings.isWhole()) {
-        var unused = values(settings, MOST_VALUES);
+        var unused = values(settings, attribute, MOST_VALUES);
       }
     }
 
-    private List<SealedValues.Brief> values(Settings settings, int most) {
+    private List<SealedValues.Brief> values(Settings settings, int attribute, int most) {
       Database db = varve.db();
       long from = compared(settings);
       List<SealedValues.Brief> values =
           !settings.isWhole() || (isFirst && db.t() - from > MOST_TRANSACTIONS)
               ? null
-              : newest.after(from, db, isFirst ? most : Integer.MAX_VALUE);
+              : newest
+                  .computeIfAbsent(attribute, SealedValues::new)
+                  .after(from, db, isFirst ? Integer.valueOf(most) : null);
       if (values == null) {
         throw new NotWhole();
       }
@@ -118,7 +126,7 @@ final class Inventory {
   private final KeyStore store;
   private final ReentrantLock reading = new ReentrantLock();
   private final AtomicLong progress = new AtomicLong();
-  private final SealedValues newest = new SealedValues();
+  private final Map<Integer, SealedValues> newest = new ConcurrentHashMap<>();
 
   Inventory(Connection varve, KeyStore store) {
     this.varve = varve;
@@ -182,8 +190,8 @@ final class Inventory {
     Secret secret = settings.secret();
     int length = Key.sealedLength(Key.encode(text));
     Holders holders = new Holders(new HashSet<>(), new HashSet<>(), new ArrayList<>());
-    for (SealedValues.Brief value : unknown.values(settings, MOST_VALUES_OF_A_SEARCH)) {
-      if (value.attribute() == attribute && value.length() == length) {
+    for (SealedValues.Brief value : unknown.values(settings, attribute, MOST_VALUES_OF_A_SEARCH)) {
+      if (value.length() == length) {
         holders.subjects.add(value.subject());
         holders.unread.add(value.entity());
       }
@@ -215,17 +223,19 @@ final class Inventory {
 
   private void read(Settings settings, long from, Database db) {
     List<Value> batch = new ArrayList<>();
-    SealedValues.visit(
-        from,
-        db,
-        value -> {
-          batch.add(value);
-          if (batch.size() == BATCH) {
-            add(batch);
-            batch.clear();
-          }
-          return true;
-        });
+    for (int attribute : SealedValues.attributes(db)) {
+      for (Fact fact : SealedValues.facts(attribute, from, db)) {
+        progress.incrementAndGet();
+        UUID subject = SealedValues.subjectOf(fact);
+        if (subject != null) {
+          batch.add(new Value(fact.e(), attribute, subject, (Bytes) fact.v()));
+        }
+        if (batch.size() == BATCH) {
+          add(batch);
+          batch.clear();
+        }
+      }
+    }
     add(batch);
     String update =
         "UPDATE varve_seal.store SET whole_in = v.was, swept_to = mark FROM (VALUES (?, ?)) v (was, mark) WHERE was = %s RETURNING was"
@@ -238,7 +248,6 @@ final class Inventory {
     if (values.isEmpty()) {
       return;
     }
-    progress.incrementAndGet();
     List<UUID> subjects = values.stream().map(Value::subject).toList();
     KeyStore.Rows rows = store.fetch(subjects);
     Secret secret = rows.settings().secret();

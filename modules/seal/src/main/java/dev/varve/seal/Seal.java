@@ -75,7 +75,7 @@ public final class Seal {
         (tx, unknown) -> {
           Scrubber.checkSealing(tx);
           Settings settings = store.settings(tx);
-          unknown.keepUp(settings);
+          unknown.keepUp(settings, id);
           KeyStore.Taken taken = store.take(tx, subject);
           Key key = keyOf(taken, inVarve.check(settings.secret()).with(taken.row()));
           if (taken.isNew()) {
