@@ -2,11 +2,13 @@ package dev.varve.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.varve.cli.access.AccessSync;
 import dev.varve.cli.directory.AccessFiles;
 import dev.varve.cli.directory.ClusterDir;
 import dev.varve.cli.directory.KeptCredentials;
 import dev.varve.runtime.Address;
 import dev.varve.runtime.Credentials;
+import dev.varve.runtime.Host;
 import dev.varve.runtime.Revocations;
 import dev.varve.runtime.Role;
 import dev.varve.server.auth.Access;
@@ -125,6 +127,50 @@ class OldDirectoryTest {
     restored.ok("restore", "--from=../b", "--credentials-from=../db", "--port=0", "--storage=1");
     List<String> lines = new ClusterDir(home.resolve("new/db")).tokens().read();
     assertThat(Token.find(Token.parseAll(lines), secret)).isNull();
+  }
+
+  @Test
+  void aRestoreToAnEarlierPointKnowsWhatACopyRevokedAndIssuedAfterTheBackup() throws Exception {
+    String secret = varve.ok("token add", "leaked", "--role=read").out().strip();
+    varve.ok("backup", "--to=b");
+    copy.ok("token revoke", "leaked");
+    copy.ok("credentials", "app");
+    varve.ok("credentials", "app");
+    varve.ok("transact", Files.writeString(home.resolve("a.edn"), "[{:db/doc \"a\"}]").toString());
+    varve.ok("down");
+    Shell restored = new Shell(Files.createDirectories(home.resolve("new")));
+    restored.ok(
+        "restore",
+        "--from=../b",
+        "--credentials-from=../db",
+        "--as-of=0",
+        "--port=0",
+        "--storage=1");
+    ClusterDir dir = new ClusterDir(home.resolve("new/db"));
+    assertThat(Token.find(Token.parseAll(dir.tokens().read()), secret)).isNull();
+    try {
+      restored.ok("up");
+      restored.ok("credentials", "app", "--revoke");
+    } finally {
+      restored.run("down");
+    }
+    assertThat(new AccessFiles(dir).read().revokedCertificates())
+        .contains(Revocations.entry(Credentials.load(home.resolve("copy/db/credentials/app.pem"))));
+  }
+
+  @Test
+  void aChangeAfterANewMemberIsAwaitedByTheVersionThatItGot() throws Exception {
+    ClusterDir dir = new ClusterDir(home.resolve("db"));
+    // Without this file, the replacement stops just before its own change of the list.
+    Credentials old = Credentials.load(dir.credentials("storage-1"));
+    Files.delete(dir.credentials("storage-1"));
+    assertThat(varve.run("member replace", "storage-1").err()).contains("handed everything over");
+    new AccessFiles(dir).revoke(old);
+    try (Host admin = dir.admin()) {
+      assertThat(AccessSync.merge(dir, admin).version())
+          .isGreaterThanOrEqualTo(AccessList.leastVersion(1))
+          .isEqualTo(AccessSync.merge(dir, admin).version());
+    }
   }
 
   @Test

@@ -74,7 +74,8 @@ public final class AccessSync {
         Replacements replacements = new Replacements(dir, admin, refs);
         replacements.publish(merged.revokedCertificates());
         new UnfinishedRevocations(dir).settle(merged, replacements);
-        return new Merged(merged, same ? ref.version() : ref.version() + 1);
+        // A change may skip versions, so only the log group can say which it got.
+        return new Merged(merged, (same ? ref : admin.await(refs.read(AccessList.REF))).version());
       }
     }
   }

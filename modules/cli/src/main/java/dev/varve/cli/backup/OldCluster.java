@@ -1,5 +1,6 @@
 package dev.varve.cli.backup;
 
+import dev.varve.audit.source.BackedUpAccess;
 import dev.varve.audit.source.BackupSource;
 import dev.varve.audit.source.DatabaseSource;
 import dev.varve.audit.source.StoppedSource;
@@ -17,26 +18,51 @@ import dev.varve.storage.access.AccessList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.Set;
 
 /**
- * What the storage folders of the cluster that was backed up say, beside its backup.
+ * What the storage folders of the cluster that was backed up say.
  *
- * @param hasStoodStill whether it has taken no write since the backup's end, up to now
  * @param access the lines of its access list that its nodes accept, and all that it has revoked
+ * @param replacements the certificates that copies of its directory have issued
  */
-record OldCluster(boolean hasStoodStill, AccessList access) {
-  private static final OldCluster UNSEEN = new OldCluster(false, AccessList.EMPTY);
+record OldCluster(AccessList access, List<String> replacements) {
+  static final OldCluster UNSEEN = new OldCluster(AccessList.EMPTY, List.of());
+
+  /** Reads who may come in, which does not depend on where a restore ends. */
+  static OldCluster of(ClusterDir dir) {
+    if (!hasFolders(dir)) {
+      return UNSEEN;
+    }
+    try (Sources sources = new Sources()) {
+      Sources.checkStopped(dir);
+      StoppedSource folders = sources.folders(dir);
+      RefReader.Ref ref = folders.newest(AccessList.REF);
+      AccessList all = AccessList.of(ref).merge(folders.remembered(ref.version()));
+      return new OldCluster(
+          all.withTokens(Set.copyOf(new AccessSeal(dir).accepted(folders::newest))::contains),
+          BackedUpAccess.of(folders::newest).replacements());
+    } catch (VarveException | IOException | UncheckedIOException e) {
+      Console.note(
+          "Revoke again whatever other copies of %s have revoked since the backup. Its storage folders were not read: %s"
+              .formatted(dir.root(), e.getMessage()));
+      return UNSEEN;
+    }
+  }
+
+  private static boolean hasFolders(ClusterDir dir) {
+    return dir.nodes(Role.STORAGE).stream().anyMatch(node -> Files.exists(dir.data(node.name())));
+  }
 
   /**
-   * Throws if the folders have more than the backup. They may be lost after a disaster, and in use
-   * during a drill, so only those of a retired cluster must be there to compare.
+   * Tells whether the cluster has taken no write since the backup's end, up to now. Throws if the
+   * folders have more than the backup. They may be lost after a disaster, and in use during a
+   * drill, so only those of a retired cluster must be there to compare.
    */
-  static OldCluster beside(BackupSource backup, ClusterDir dir) {
-    if (!dir.isRetired()
-        && dir.nodes(Role.STORAGE).stream()
-            .noneMatch(node -> Files.exists(dir.data(node.name())))) {
-      return UNSEEN;
+  static boolean compare(BackupSource backup, ClusterDir dir) {
+    if (!dir.isRetired() && !hasFolders(dir)) {
+      return false;
     }
     Folders folders;
     try {
@@ -47,7 +73,7 @@ record OldCluster(boolean hasStoodStill, AccessList access) {
         throw refusal("the " + doubt, backup);
       }
       Console.note("The " + doubt);
-      return UNSEEN;
+      return false;
     }
     long era = folders.era;
     Position end = folders.end;
@@ -64,21 +90,18 @@ record OldCluster(boolean hasStoodStill, AccessList access) {
           backup);
     }
     // Folders that end with the backup may be an old copy, so they alone prove nothing.
-    return new OldCluster(dir.isRetired() && !folders.areACopy, folders.access);
+    return dir.isRetired() && !folders.areACopy;
   }
 
-  private record Folders(long era, Position end, Hash root, AccessList access, boolean areACopy) {
+  private record Folders(long era, Position end, Hash root, boolean areACopy) {
     static Folders of(ClusterDir dir) throws IOException {
       Sources.checkStopped(dir);
       try (Sources sources = new Sources()) {
         StoppedSource folders = sources.folders(dir);
-        RefReader.Ref ref = folders.newest(AccessList.REF);
-        AccessList all = AccessList.of(ref).merge(folders.remembered(ref.version()));
         return new Folders(
             folders.catalog().root().database().era(),
             folders.acknowledged(),
             OldCluster.root(folders),
-            all.withTokens(Set.copyOf(new AccessSeal(dir).accepted(folders::newest))::contains),
             new Copies(dir).hasRunElsewhere());
       }
     }

@@ -100,14 +100,16 @@ public final class RestoreCommand implements Callable<Integer> {
       BackupSource newest = sources.backup(from, encryption);
       RestorePin pin = new RestorePin(dir);
       KeptCredentials kept = kept(dir, newest);
-      AccessList oldAccess =
-          kept == null || asOf != null
-              ? AccessList.EMPTY
-              : OldCluster.beside(newest, kept.from()).access();
+      if (kept != null && asOf == null) {
+        OldCluster.compare(newest, kept.from());
+      }
+      OldCluster old = kept == null ? OldCluster.UNSEEN : OldCluster.of(kept.from());
+      BackedUpAccess access =
+          newest.access().merge(new BackedUpAccess(AccessList.EMPTY, old.replacements()));
       Plan plan = plan(dir, asOf == null ? pin.applyToWhole(newest) : pin.applyTo(newest));
       Restore restore = plan.restore;
       if (kept != null && asOf == null) {
-        restore.keepDatesIf(() -> OldCluster.beside(newest, kept.from()).hasStoodStill());
+        restore.keepDatesIf(() -> OldCluster.compare(newest, kept.from()));
       }
       checkRights(restore);
       if (acceptClock) {
@@ -126,9 +128,9 @@ public final class RestoreCommand implements Callable<Integer> {
         } else if (kept != null) {
           kept.copyAccessTo(dir);
         }
-        new AccessFiles(dir).adopt(oldAccess);
-        inheritAccess(dir, newest.access(), restore);
-        fill(dir, local, restore, newest.access(), isNew);
+        new AccessFiles(dir).adopt(old.access());
+        inheritAccess(dir, access, restore);
+        fill(dir, local, restore, access, isNew);
       }
     }
     return 0;
