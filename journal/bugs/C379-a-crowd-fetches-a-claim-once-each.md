@@ -14,11 +14,11 @@ A reader joined another's fetch only if it had no date, and only for 100 ms. It 
 
 ## Fix
 
-A reader that lacks some of a history waits for any fetch of that key, and then starts again with what that brought. Batches that begin with the same key do the same among themselves, so no claim waits for a list.
+A reader that lacks some of a history waits for a like fetch of that key, and then starts again with what that brought. Equal batches do the same. [C443](C443-a-list-waits-for-another-list.md) and [C444](C444-a-brief-read-loses-its-hedge.md) say which fetches are alike.
 
 ## Cost
 
-A dated read that meets a fetch of its claim waits for it, and then still asks for its date.
+A dated read that meets a dated fetch of its claim waits for it, and then still asks for its date.
 
 ## Tests
 

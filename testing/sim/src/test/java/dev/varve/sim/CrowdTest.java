@@ -96,6 +96,83 @@ class CrowdTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"another claim", "a date"})
+  void aReadDoesNotWaitForWhatOnlyAnotherNeeds(String need) {
+    Stage.play(
+        1,
+        () -> Setup.plain(1),
+        stage -> {
+          List<Object> ids = threeClaims(stage);
+          Database other = stage.rig.client("p3").peer().db();
+          Instant date = stage.world.await(stage.rig.host("p3").spawn(() -> instantOf(other)));
+          stage.trial.write("p3", Claims.setReserve(0, 2));
+          stage.world.runFor(Duration.ofSeconds(1));
+          Database db = stage.restart("p1").peer().db();
+          SimHost peer = stage.rig.host("p1");
+          boolean isDated = need.equals("a date");
+          try (var trap = stage.network.hold(Stage.from("p1", Timed.READ.name()))) {
+            var stuck =
+                peer.spawn(() ->
+                    isDated
+                        ? reserves(db.asOf(date), ids.subList(0, 1))
+                        : reserves(db, List.of(ids.get(0), ids.get(2))));
+            stage.until(() -> trap.caught() > 0);
+            trap.disarm();
+            var free = peer.spawn(() -> reserves(db, ids.subList(0, isDated ? 1 : 2)));
+            stage.world.runFor(Duration.ofMillis(100));
+            assertThat(stuck).isNotDone();
+            assertThat(free).isCompletedWithValue(isDated ? List.of(7L) : List.of(7L, 7L));
+            assertThat(stage.world.await(stuck)).containsOnly(7L);
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aBriefReadIsHedgedInItsOwnTimeBesideAPatientOne(int claims) {
+    Stage.play(
+        1,
+        () -> Setup.plain(2),
+        stage -> {
+          List<Object> ids = threeClaims(stage).subList(0, claims);
+          Database db = stage.restart("p1").peer().db();
+          stage.world.runFor(Duration.ofSeconds(1));
+          SimHost peer = stage.rig.host("p1");
+          try (var _ =
+              stage.network.hold(
+                  Stage.from("p1", Timed.READ.name()).and(call -> call.to().equals("r1")))) {
+            var patient = peer.spawn(() -> reserves(db, ids));
+            stage.world.runFor(Duration.ofMillis(20));
+            var brief = peer.spawn(() -> reserves(db.within(Duration.ofSeconds(1)), ids));
+            stage.world.runFor(Duration.ofMillis(300));
+            assertThat(brief).isNotDone();
+            stage.world.runFor(Duration.ofMillis(300));
+            assertThat(brief).as("hedged after two fifths of its time").isCompleted();
+            assertThat(stage.world.await(brief)).containsOnly(7L);
+            assertThat(stage.world.await(patient)).containsOnly(7L);
+          }
+        });
+  }
+
+  /** Returns the ids of claims whose reserve is 7. */
+  private static List<Object> threeClaims(Stage stage) {
+    List<Integer> numbers = List.of(1, 2, 3);
+    numbers.forEach(number -> stage.trial.write("p3", Claims.setReserve(number, 7)));
+    stage.world.runFor(Duration.ofSeconds(1));
+    Database db = stage.rig.client("p3").peer().db();
+    return stage.world.await(
+        stage.rig.host("p3").spawn(() -> numbers.stream().map(each -> idOf(db, each)).toList()));
+  }
+
+  private static List<Object> reserves(Database db, List<Object> ids) {
+    return ids.size() == 1
+        ? List.copyOf(Objects.requireNonNull(db.pull(PATTERN, ids.getFirst())).values())
+        : db.pullMany(PATTERN, ids).stream()
+            .flatMap(claim -> Objects.requireNonNull(claim).values().stream())
+            .toList();
+  }
+
   private static Instant instantOf(Database db) {
     return (Instant)
         db.query(Query.of("[:find (max ?at) . :where [_ :db/txInstant ?at]]")).iterator().next();

@@ -63,6 +63,12 @@ public final class RelayedDb implements Backend {
 
   private record Estimate(long datoms, long t, long madeNs, int weight) {}
 
+  /**
+   * What reads must have in common to share a fetch. One that needs more might be held up by that,
+   * and one with other time left would hedge too late for the rest, or give up too soon.
+   */
+  private record Need(List<Key> keys, boolean isDated, boolean holderWillDo, long roughlyLeftNs) {}
+
   final Newest newest;
   final BusySpell busy;
   final LikelyHolders holders = new LikelyHolders();
@@ -77,10 +83,7 @@ public final class RelayedDb implements Backend {
       new FifoCache<>(MOST_ESTIMATES, Estimate::weight, (unused, unused2) -> {});
 
   /** The fetches that others may wait for. One that fails gives them nothing. */
-  private final Map<Key, CompletableFuture<List<Held>>> underWay = new ConcurrentHashMap<>();
-
-  /** The same for batches, by their first keys. They are apart, so no claim waits for a list. */
-  private final Map<Key, CompletableFuture<List<Held>>> batchesUnderWay = new ConcurrentHashMap<>();
+  private final Map<Need, CompletableFuture<List<Held>>> underWay = new ConcurrentHashMap<>();
 
   private long cacheLimit;
 
@@ -159,9 +162,9 @@ public final class RelayedDb implements Backend {
   }
 
   /**
-   * Starts to read one key, with at most one call. {@link Read} explains the times. If the key is
-   * being fetched, it waits for that and looks again, so a crowd gets a history once. Keep this
-   * method whole: see {@link dev.varve.peer.relayed}.
+   * Starts to read one key, with at most one call. {@link Read} explains the times. If a like read
+   * is fetching the key, it waits for that and looks again, so a crowd gets a history once. Keep
+   * this method whole: see {@link dev.varve.peer.relayed}.
    *
    * @param byHolder whether the key is a unique value, for which its likely holder is wanted
    */
@@ -176,9 +179,12 @@ public final class RelayedDb implements Backend {
         Held other = shared.get(i);
         held = other.coversT() > held.coversT() && other.key().equals(key) ? other : held;
       }
-      CompletableFuture<List<Held>> own =
-          held.coversT() < t && patienceNs() > 0 ? new CompletableFuture<>() : null;
-      CompletableFuture<List<Held>> other = own == null ? null : underWay.putIfAbsent(key, own);
+      Need need =
+          held.coversT() < t && patienceNs() > 0
+              ? new Need(List.of(key), micros != Position.NEVER, holderWillDo, roughlyLeftNs())
+              : null;
+      CompletableFuture<List<Held>> own = need == null ? null : new CompletableFuture<>();
+      CompletableFuture<List<Held>> other = own == null ? null : underWay.putIfAbsent(need, own);
       if (other != null) {
         List<Held> brought = join(other);
         shared = brought.isEmpty() ? shared : brought;
@@ -194,7 +200,7 @@ public final class RelayedDb implements Backend {
         return new EntityRead(this, holderWillDo ? learnHolder(given, fetched) : e, fetched);
       } finally {
         if (own != null) {
-          underWay.remove(key);
+          underWay.remove(need);
           own.complete(fetched == null ? List.of() : fetched.histories());
         }
       }
@@ -207,6 +213,13 @@ public final class RelayedDb implements Backend {
     return deadline == null
         ? Long.MAX_VALUE
         : deadline.leftNs(host.nowNs()) - deadline.limitNs() / 5 * 2;
+  }
+
+  /** Keeps the three highest bits, so times that come out equal differ by less than a quarter. */
+  private long roughlyLeftNs() {
+    Deadline deadline = host.deadline();
+    long leftNs = deadline == null ? Long.MAX_VALUE : deadline.leftNs(host.nowNs());
+    return leftNs & -(Long.highestOneBit(leftNs) >> 2);
   }
 
   private List<Held> join(CompletableFuture<List<Held>> other) {
@@ -308,15 +321,16 @@ public final class RelayedDb implements Backend {
     return Unit.done();
   }
 
-  /** Another's batch may bring other keys, or none, and may stop short of t. */
+  /** Another's batch may bring only some keys, or none, and may stop short of t. */
   private List<Held> fetchOrJoin(Map<Key, Held> missing, long t) {
     Key first = missing.keySet().iterator().next();
     Held meanwhile = held(first, t);
     if (meanwhile.coversT() >= t) {
       return List.of(meanwhile);
     }
+    Need need = new Need(List.copyOf(missing.keySet()), false, false, roughlyLeftNs());
     CompletableFuture<List<Held>> own = new CompletableFuture<>();
-    CompletableFuture<List<Held>> other = batchesUnderWay.putIfAbsent(first, own);
+    CompletableFuture<List<Held>> other = underWay.putIfAbsent(need, own);
     if (other != null) {
       return patienceNs() > 0 ? join(other) : fetcher.fetchAhead(missing, t);
     }
@@ -325,7 +339,7 @@ public final class RelayedDb implements Backend {
       brought = fetcher.fetchAhead(missing, t);
       return brought;
     } finally {
-      batchesUnderWay.remove(first);
+      underWay.remove(need);
       own.complete(brought);
     }
   }
