@@ -13,7 +13,7 @@ Five faults had one cause: all that was done ahead of a request's turn stood or 
 | A withholding's or a function's operations | With its reading | A fact that it read changes. The past never does |
 | What the largest requests have read | As two sets of entities | A change touches one. The check reads the changes, so it does not grow with the request |
 
-The line of slow requests and its rule of overload are gone, since a family's line already bounds those that contend. So are the turn's own tests for slow predicates.
+Slow requests have a line apart from those that hold much. It was dropped at first, on the wrong guess that a family's line bounds those that contend: [they refused each other](bugs/C445-slow-writes-refuse-each-other.md).
 
 ## What lost
 
@@ -29,6 +29,7 @@ None of these was built.
 ## What is left
 
 - A slow attribute predicate of a ref to a new entity still runs in its turn, since only then is the value known.
+- So does a slow spec whose verdict is stale again, [if it can have no draft](bugs/C446-a-slow-spec-with-a-composite.md) or [nothing has committed](bugs/C447-a-slow-spec-on-an-idle-database.md).
 - A long request whose function reads a busy fact holds up other writes while it is read and judged again.
 - A deletion of over about 150,000 components is `overloaded` for as long as that very claim keeps changing.
 - Texts of millions of characters need the largest room, and so can wait behind a large deletion.

@@ -14,7 +14,7 @@ Every request that held over 128 KiB, and every slow one that had missed two tur
 
 ## Fix
 
-Slow requests wait in no line of that kind. Four requests may hold 8 MiB each, beside the one that may hold 128. [The design](../stale-reads.md) has more.
+Slow requests wait in [a line of their own](C445-slow-writes-refuse-each-other.md). Four requests may hold 8 MiB each, beside the one that may hold 128. [The design](../stale-reads.md) has more.
 
 ## Cost
 

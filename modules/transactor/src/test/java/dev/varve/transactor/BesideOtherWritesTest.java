@@ -92,6 +92,42 @@ class BesideOtherWritesTest {
         .isEqualTo("check");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSlowSpecThatIsAlwaysStaleIsSavedWithAComposite(boolean asksForT) {
+    String spec =
+        Scripted.spec(
+            rig, (after, _) -> (asksForT ? after.t() : countOf(after, "C")) >= 0 && work(100));
+    String claim = "{:db/id \"c\" :claim/text \"new\" :db/ensure " + spec + "}";
+    assertThat(outcomeBesideOthers(claim + PAYMENT)).startsWith("t=");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", PAYMENT})
+  void aSlowSpecThatAsksForTIsSavedWhileNobodyElseWrites(String more) {
+    String spec = Scripted.spec(rig, (after, _) -> after.t() > 0 && work(100));
+    String claim = "{:db/id \"c\" :claim/text \"new\" :db/ensure " + spec + "}";
+    assertThat(rig.outcome(rig.a.send("k", claim + more))).startsWith("t=");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void slowWritesToOneClaimAreAllSaved(boolean areFunctions) {
+    String spec = Scripted.spec(rig, (after, _) -> countOf(after, "C") > 0 && work(400));
+    String raise =
+        Scripted.call(db -> {
+          long count = countOf(db, "C");
+          work(400);
+          return List.of(Map.of("claim/number", "C", "claim/count", count + 1));
+        });
+    List<CompletableFuture<TxResult>> calls = new ArrayList<>();
+    for (int n = 1; n <= 10; n++) {
+      String set = "{:claim/number \"C\" :claim/count %s :db/ensure %s}".formatted(n, spec);
+      calls.add(rig.a.send("slow " + n, areFunctions ? raise : set));
+    }
+    assertThat(calls).allSatisfy(call -> assertThat(rig.outcome(call)).startsWith("t="));
+  }
+
   @Test
   void aSlowFunctionThatReadsThePastIsSaved() {
     long instant = rig.log.frames().get(1).instantMicros();

@@ -20,7 +20,8 @@ import java.util.concurrent.atomic.LongAdder;
  * stage owns it.
  *
  * <p>Each is prepared again beside that stage. One that holds much first waits for a place in a
- * {@link Room} of its size. Other writes may keep changing what one needs meanwhile, so from its
+ * {@link Room} of its size. Those whose slow code keeps being overtaken go one at a time, or they
+ * would overtake each other. Other writes may keep changing what one needs meanwhile, so from its
  * second miss the stage {@link #waitBriefly waits} for it a little. One that still cannot be judged
  * is refused as overloaded.
  */
@@ -47,6 +48,9 @@ final class MissedTurns {
 
     CompletableFuture<Unit> leaves = Unit.done();
 
+    /** Is incomplete while it is in the line of slow attempts. */
+    CompletableFuture<Unit> leavesLine = Unit.done();
+
     Misses(long firstNs) {
       this.firstNs = firstNs;
     }
@@ -67,6 +71,7 @@ final class MissedTurns {
   private final LongAdder missed;
   private final Map<Attempt, Misses> attempts = new HashMap<>();
   private final Map<Room, PreparationLimiter> rooms = new EnumMap<>(Room.class);
+  private final PreparationLimiter slowLine;
   private long restedNs;
 
   MissedTurns(Host host) {
@@ -75,6 +80,7 @@ final class MissedTurns {
     for (Room room : Room.values()) {
       rooms.put(room, new PreparationLimiter(() -> room.places, host::nowNs));
     }
+    this.slowLine = new PreparationLimiter(() -> 1, host::nowNs);
     this.missed =
         host.metrics()
             .counter("transactor_sent_back", "Turns that a transaction could not take from memory");
@@ -102,6 +108,7 @@ final class MissedTurns {
   /** It may well take long, and needs a thread that can be preempted. */
   private CompletableFuture<Unit> prepare(Attempt attempt, Misses misses, Position after) {
     return enterRoom(attempt, misses)
+        .thenCompose(_ -> enterLine(attempt, misses))
         .thenCompose(_ ->
             host.spawnHeavy(
                 "prepare",
@@ -124,27 +131,43 @@ final class MissedTurns {
     if (room.compareTo(misses.room) <= 0) {
       return Unit.done();
     }
-    CompletableFuture<Unit> entered = new CompletableFuture<>();
-    CompletableFuture<Unit> leaves = new CompletableFuture<>();
+    // The others in the line may hold the place that it is about to wait for.
+    misses.leavesLine.complete(Unit.UNIT);
     CompletableFuture<Unit> before = misses.leaves;
     misses.room = room;
-    misses.leaves = leaves;
-    long sentNs = host.nowNs();
-    Objects.requireNonNull(rooms.get(room))
-        .enter(() -> {
-          if (host.nowNs() - sentNs > Attempt.ABANDONED_NS) {
-            entered.completeExceptionally(
-                VarveException.shed("the transactor is behind with requests that read much"));
-            return Unit.done();
-          }
-          entered.complete(Unit.UNIT);
-          return leaves;
-        });
+    misses.leaves = new CompletableFuture<>();
+    CompletableFuture<Unit> entered = enter(Objects.requireNonNull(rooms.get(room)), misses.leaves);
     if (!entered.isDone() && !before.isDone() && !Objects.requireNonNull(attempt.plan).wasSlow()) {
       // It cannot wait with all that it has read, and no place for that.
       attempt.plan = null;
     }
     before.complete(Unit.UNIT);
+    return entered;
+  }
+
+  private CompletableFuture<Unit> enterLine(Attempt attempt, Misses misses) {
+    Plan plan = attempt.plan;
+    if (misses.count == 1 || plan == null || !plan.isSlow() || !misses.leavesLine.isDone()) {
+      return Unit.done();
+    }
+    misses.leavesLine = new CompletableFuture<>();
+    return enter(slowLine, misses.leavesLine);
+  }
+
+  /** Returns when it has a place, which it keeps until it leaves. */
+  private CompletableFuture<Unit> enter(PreparationLimiter places, CompletableFuture<Unit> leaves) {
+    CompletableFuture<Unit> entered = new CompletableFuture<>();
+    long sentNs = host.nowNs();
+    places.enter(() -> {
+      if (host.nowNs() - sentNs > Attempt.ABANDONED_NS) {
+        entered.completeExceptionally(
+            VarveException.shed(
+                "the transactor is behind with requests that are slow or read much"));
+        return Unit.done();
+      }
+      entered.complete(Unit.UNIT);
+      return leaves;
+    });
     return entered;
   }
 
@@ -169,6 +192,7 @@ final class MissedTurns {
     Misses misses = attempts.isEmpty() ? null : attempts.remove(attempt);
     if (misses != null) {
       misses.leaves.complete(Unit.UNIT);
+      misses.leavesLine.complete(Unit.UNIT);
     }
   }
 }

@@ -89,11 +89,6 @@ final class Checked {
     return shown;
   }
 
-  /** Tells whether a value has a number that the transaction gets in its turn. */
-  static boolean hasNewId(Reads reads, Change change) {
-    return !relativeValue(reads, change).equals(change.v());
-  }
-
   private static Object relativeValue(Reads reads, Change change) {
     if (!(change.v() instanceof List<?> slots)) {
       return change.attribute().isRef() ? relative(reads, (Long) change.v()) : change.v();

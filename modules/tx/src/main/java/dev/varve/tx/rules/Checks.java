@@ -50,13 +50,6 @@ final class Checks {
     return predicates;
   }
 
-  /** Tells whether a predicate has to test a number that the transaction gets only in its turn. */
-  static boolean testNewId(Reads reads, List<Change> changes) {
-    Map<Integer, List<Symbol>> predicates = predicates(reads, changes);
-    return changes.stream()
-        .anyMatch(change -> !of(predicates, change).isEmpty() && Checked.hasNewId(reads, change));
-  }
-
   /** Checks each newly asserted value, derived or not, against its attribute's predicates. */
   static void values(FunctionRunner minder, Reads reads, Plan plan, List<Change> changes) {
     Map<Integer, List<Symbol>> predicates = predicates(reads, changes);

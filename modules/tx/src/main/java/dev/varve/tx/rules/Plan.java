@@ -216,6 +216,11 @@ public final class Plan {
     return checked != null && checked.isSlow();
   }
 
+  /** Tells whether its functions or its predicates were slow when they last ran. */
+  public boolean isSlow() {
+    return callsSlowly || checksSlowly();
+  }
+
   Checked checked() {
     checked = checked == null ? new Checked() : checked;
     return checked;

@@ -61,6 +61,9 @@ public final class Turns {
     Answers answers = earlier == null ? new Answers() : earlier.answers;
     int operations = request.body().length / BYTES_PER_OPERATION;
     Reading reading = Reading.inTurn(db, live, answers, operations);
+    if (earlier != null && earlier.isPrepared && earlier.checksSlowly() && isInVain(earlier, db)) {
+      reading.bePatient();
+    }
     try {
       Plan plan = planInTurn(reading, request, earlier, rulesT, stamp.author().viewer());
       // Long work is done here only if doing it beside has not been enough.
@@ -127,6 +130,15 @@ public final class Turns {
     keepChecked(earlier, plan, rulesT);
     plan.isPrepared = isPrepared;
     return rules.parse(db, reading, plan, request);
+  }
+
+  /**
+   * Tells whether preparing it again might never help, so that predicates whose verdicts are stale
+   * run in its turn: it can have no draft, or nothing has committed since that was made.
+   */
+  private static boolean isInVain(Plan prepared, Db db) {
+    Draft draft = prepared.draft;
+    return draft == null || (draft.read != null && draft.read.t() == db.t());
   }
 
   private static boolean isLong(EncodedRequest request) {

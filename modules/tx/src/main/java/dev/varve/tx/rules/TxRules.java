@@ -564,12 +564,6 @@ public final class TxRules {
         toSchema.add(change);
       }
     }
-    if (plan.isPrepared
-        && plan.checksSlowly()
-        && reads.reading != null
-        && needsPatience(reads, changes, toSchema)) {
-      reads.reading.bePatient();
-    }
     Checks.values(minder, reads, plan, changes);
     Frame frame = frame(plan, changes, t, instant, stamp.checkedAuthor(), tempids(plan, resolver));
     Declarations declarations = null;
@@ -612,14 +606,6 @@ public final class TxRules {
     if (!declared.rules.isEmpty()) {
       new DeclaredChecks(reads, plan, reads.db.schema(), declared, changes).check(resolver);
     }
-  }
-
-  /** Tells whether what slow predicates have said may never hold, so that they run in its turn. */
-  private static boolean needsPatience(Reads reads, List<Change> changes, List<Change> toSchema) {
-    return reads.guard.readsRecords()
-        || !toSchema.isEmpty()
-        || changes.stream().anyMatch(change -> Ids.isTransaction(change.e()))
-        || Checks.testNewId(reads, changes);
   }
 
   private static boolean namesNewIds(Db db, List<Change> changes) {
