@@ -26,4 +26,4 @@ None.
 
 ## Tests
 
-`KnownIssuesTest` in `testing/runner/test_runner.py`, and `GrowingClusterTest.oldDisksOfSeveralMembershipsAreAMinorityOfTheMembers`, which is seed 930068.
+`KnownIssuesTest` in `testing/runner/test_runner.py`, and `GrowingClusterTest.oldDisksOfSeveralMembershipsAreAMinorityOfTheMembers`, which searches from seed 930068 for one that draws the fault.
