@@ -142,6 +142,9 @@ Start with these. The sections below list every entry, with the trials and the d
 | [5 billion facts](five-billion.md) | This release on a store of the full size |
 | [Ten times the size](ten-times.md) | Arithmetic for 50 billion facts and 5,000 peers, and what would break first |
 | [Second 34](second-34.md) | Why the p99 doubled late in every run, whose compiling a peer does, and its first answer |
+| [The driver apart](driver-apart.md) | Taking the driver's drawing and checking off the timed path, and what that alone changes |
+| [The yardstick's writes](yardstick-writes.md) | Why they failed with 500 peers |
+| [The peer's changes, timed](peer-changes-timed.md) | The main job beside 0.7.0 with one driver, and what stands in the way |
 | [The peer's cache in pages](peer-pages.md) | Ending long pauses and full collections: a ring or pages, on the heap or off it |
 | [What a read sends](what-a-read-sends.md) | Calls, system calls, wake-ups and bytes for each read, and a writer's needless polls |
 | [Timing the short path](timing-the-short-path.md) | The main job beside 0.6.0 on idle machines, step by step, and what its slowest reads wait for |
@@ -164,6 +167,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | [A fault is not overload](a-fault-is-not-overload.md) | Telling them apart by the demand, a limit for each kind of read, and cold peers on 32 cores |
 | [Shedding by the wait](shedding-by-wait.md) | Why rates do not show overload, and a limit that cannot keep itself in force |
 | [Admission](admission.md) | One rule for a writer's backlogs, a line for each busy claim, and peers that hold back |
+| [Stale reads](stale-reads.md) | Why a preparation keeps each result until that itself is stale |
 | [Overload](overload.md#with-75-peers-on-32-cores) | Three times the load, on 32 cores |
 | [A cold writer catches up](cold-writer-catches-up.md) | Warm-ups wait, a cold write fetches less, and a backlog is held |
 | [Rights, tried again](rights-tried-again.md) | A second independent try: five bugs, their fixes tried, and what a policy costs |
@@ -230,6 +234,7 @@ Start with these. The sections below list every entry, with the trials and the d
 | [Failures that nobody has explained](unexplained-failures.md) | Rare sightings with no proved cause |
 | [Fixes, tried](fixes-tried.md) | Independent tries of the fixes since 0.5.0, and the leads that have not been traced |
 | [Trials after 0.7.0](trials-after-0.7.0.md) | Independent tries of that release and of its first fixes, and their leads |
+| [Trials of the second fixes](trials-of-the-second-fixes.md) | Independent tries of the changes after those, a short record, and their leads |
 | [Bugs](bugs/) | One file for each bug: who found it, its cause, its fix and its test |
 | [Rights, tried](rights-tried.md) | What an independent try of rights and sign-in found |
 | [Writes, tried](writes-tried.md) | An independent try of refusals, late constraints, dated imports, reused values and the serial stage |

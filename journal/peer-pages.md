@@ -1,5 +1,7 @@
 # The peer's cache, where the collector does not copy it
 
+On an idle machine, [a new peer's reads cost more](peer-changes-timed.md) than in 0.7.0, and neither version made a full collection.
+
 ## The problem
 
 [At full size](five-billion-and-five-hundred.md) each peer made a full collection about every 200 s. Its cache was over 95% of what the collector promoted.

@@ -14,6 +14,14 @@ The simulation found one more, C442, which the shared fetches had brought.
 
 Only read: L81, L82, C436 to C438, W399, W400, the log's trimmed files, the lease under a stuck stage, and rights and withholdings beside kept preparations.
 
+## A short record
+
+`run.py --seed 20201 --faults writers,storage --side --csv --seconds 170` ran once, at 36c4755b7, on 18 shared cores. It had 215,208 calls and 12 faults, and **it failed.**
+No write was lost and no answer was wrong, and all 101 planted errors were caught. But one peer exited, and 98 of its calls were late.
+
+The harness ended that peer. It had `jcmd Thread.dump_to_file` dump a late peer's threads, and Temurin 25.0.3 crashed in that command, in `GetThreadSnapshotClosure::do_thread`.
+It no longer does that while the load runs. The run was not repeated, so it does not show whether those calls would have been in time. That peer was being starved.
+
 ## Changed tests
 
 | Test | The reader's verdict |
